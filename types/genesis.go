@@ -61,6 +61,8 @@ type Genesis struct {
 	// need Version 2. Zero selects DefaultProposalPeriod and DefaultOwnerKeyDelay.
 	ProposalBlocks      uint64 `json:"proposal_blocks,omitempty"`
 	OwnerKeyDelayBlocks uint64 `json:"owner_key_delay_blocks,omitempty"`
+	// MassRestartPercent needs Version 5. Nil selects DefaultMassRestartPercent.
+	MassRestartPercent *uint64 `json:"mass_restart_percent,omitzero"`
 
 	// CooperativeKey is the owner key of the member "treasury".
 	CooperativeKey  PublicKey       `json:"cooperative_key"`
@@ -117,6 +119,8 @@ type GenesisValidator struct {
 	TransportKey      PublicKey     `json:"transport_key"`
 	Addresses         []string      `json:"addresses"`
 	Deposit           uint64        `json:"deposit_minor_units,string"`
+	// Incarnation needs Version 5, and is for test networks only: a copy of the unused home would count as registered.
+	Incarnation IncarnationID `json:"incarnation,omitzero"`
 }
 
 // NewGenesis returns the default parameters. The caller adds the cooperative's
@@ -230,6 +234,9 @@ func (g *genesisExtension) Code(c *codec.Coder) {
 	}
 	if ProtocolVersion(g.Version).Rules().HasItemKinds {
 		CodeOptionalTime(c, &g.Version5Time)
+	}
+	if ProtocolVersion(g.Version).Rules().HasIncarnations {
+		g.codeIncarnations(c)
 	}
 	// It has no presence flag, so it must remain the last field.
 	if g.Predecessor != nil {

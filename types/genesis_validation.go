@@ -82,7 +82,8 @@ func (g *Genesis) Validate() error {
 		memberDeposits[validator.Member] += validator.Deposit
 	}
 	_, err = g.SumSupply()
-	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), g.validateArchiveNodes(), owners.validateKeys())
+	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), g.validateArchiveNodes(),
+		g.validateIncarnations(), owners.validateKeys())
 }
 
 func (g *Genesis) validateParameters() error {

@@ -52,6 +52,7 @@ const (
 	OperationOverruleObjection   OperationKind = "overrule_objection"    // ProposalNumber, Proposal
 	OperationWithdrawProposal    OperationKind = "withdraw_proposal"     // ProposalNumber, Proposal
 	OperationAttestArchive       OperationKind = "attest_archive"        // Node, Archive
+	OperationRegisterIncarnation OperationKind = "register_incarnation"  // Node, Incarnation, Height
 )
 
 // NamesProposal reports whether an operation of kind k acts on an existing proposal.
@@ -90,6 +91,9 @@ type Operation struct {
 	Proposal       Proposal           `json:"proposal,omitzero"`
 	ProposalNumber uint64             `json:"proposal_number,omitzero"`
 	Archive        ArchiveAttestation `json:"archive,omitzero"`
+	Incarnation    Incarnation        `json:"incarnation,omitzero"`
+	// Height is the finalized height at which the validator's process has requested the registration.
+	Height uint64 `json:"height,omitzero"`
 }
 
 // NewVersionSignal returns the operation with which a validator's node, at the
@@ -156,6 +160,10 @@ func (o *operationBody) Code(c *codec.Coder) {
 	case OperationAttestArchive:
 		o.Node.Code(c)
 		o.Archive.Code(c)
+	case OperationRegisterIncarnation:
+		o.Node.Code(c)
+		o.Incarnation.Code(c)
+		c.Uint64(&o.Height)
 	case OperationCreateProposal:
 		o.codeProposal(c)
 	case OperationApproveProposal, OperationObjectToProposal, OperationOverruleObjection, OperationWithdrawProposal:
@@ -233,6 +241,8 @@ func (o *Operation) validateFields() error {
 		return fmt.Errorf("the ID of a version signal must start with %q", signalIDPrefix)
 	case o.Kind == OperationAttestArchive:
 		return o.validateArchiveAttestation()
+	case o.Kind == OperationRegisterIncarnation:
+		return o.validateIncarnation()
 	case o.Kind == OperationChangeKeys:
 		return errors.Join(o.validateKeyChanges(), o.validateReaderFields())
 	case o.Proposal.Kind != "":

@@ -47,6 +47,7 @@ func (b *ParameterBounds) ComputeRanges(genesis *Genesis, treasuryBalance uint64
 			RewardIntervalBlocks: max(initial.RewardIntervalBlocks, maxPeriodBlocks),
 			ProposalBlocks:       max(initial.ProposalBlocks, maxPeriodBlocks),
 			OwnerKeyDelayBlocks:  max(initial.OwnerKeyDelayBlocks, maxPeriodBlocks),
+			MassRestartPercent:   math.MaxUint64,
 		},
 	}
 }

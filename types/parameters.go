@@ -19,6 +19,14 @@ const (
 	DefaultOwnerKeyDelay  = 3 * day
 )
 
+// ParameterMassRestart is the share of the stake that a mass-restart permit needs. It is 0, which disables
+// those permits, or from MinMassRestartPercent to 100. It needs Rules.HasIncarnations.
+const (
+	ParameterMassRestart      ParameterName = "mass_restart_percent"
+	DefaultMassRestartPercent               = 95
+	MinMassRestartPercent                   = 90
+)
+
 // minProposalBlocks leaves time to approve the proposal that corrects the value.
 const minProposalBlocks = 32
 
@@ -38,6 +46,8 @@ type Parameters struct {
 	RewardIntervalBlocks uint64
 	ProposalBlocks       uint64
 	OwnerKeyDelayBlocks  uint64
+	// MassRestartPercent is 0 without Rules.HasIncarnations.
+	MassRestartPercent uint64
 }
 
 // ParameterName is the name of a parameter in the genesis file.
@@ -94,13 +104,22 @@ func (p *Parameters) List() []Parameter {
 		{"reward_interval_blocks", &p.RewardIntervalBlocks, 1, math.MaxUint32},
 		{"proposal_blocks", &p.ProposalBlocks, minProposalBlocks, math.MaxUint32},
 		{"owner_key_delay_blocks", &p.OwnerKeyDelayBlocks, 1, math.MaxUint32},
+		{ParameterMassRestart, &p.MassRestartPercent, 0, 100},
 	}
+}
+
+// HasParameter reports whether a proposal under r can name the parameter, if it is known.
+func (r *Rules) HasParameter(name ParameterName) bool {
+	return r.HasIncarnations || name != ParameterMassRestart
 }
 
 // Validate checks the range of every parameter.
 func (p *Parameters) Validate() (err error) {
 	for _, parameter := range p.List() {
 		err = errors.Join(err, checkRange(string(parameter.Name), *parameter.Value, parameter.minimum, parameter.maximum))
+	}
+	if percent := p.MassRestartPercent; percent > 0 && percent < MinMassRestartPercent {
+		err = errors.Join(err, fmt.Errorf("%s is %d, expected 0, or %d to 100", ParameterMassRestart, percent, MinMassRestartPercent))
 	}
 	return err
 }
@@ -121,16 +140,23 @@ func (p *Parameters) ApplyChange(genesis *Genesis, name ParameterName, value uin
 	return changed, fmt.Errorf("parameter %.64q is unknown or permanent", name)
 }
 
-// Code defines the binary layout.
+// Code defines the binary layout of the parameters that Rules.HasGovernance has introduced.
 func (p *Parameters) Code(c *codec.Coder) {
 	for _, parameter := range p.List() {
-		c.Uint64(parameter.Value)
+		if parameter.Name != ParameterMassRestart {
+			c.Uint64(parameter.Value)
+		}
 	}
 }
 
 // Parameters returns the parameters at height 0.
 func (g *Genesis) Parameters() Parameters {
+	var massRestartPercent uint64
+	if g.ProtocolVersion().Rules().HasIncarnations {
+		massRestartPercent = *cmp.Or(g.MassRestartPercent, new(uint64(DefaultMassRestartPercent)))
+	}
 	return Parameters{
+		MassRestartPercent:   massRestartPercent,
 		UnbondingBlocks:      g.UnbondingBlocks,
 		MaxBlockBytes:        uint64(g.MaxBlockBytes),
 		MaxBlockSignatures:   uint64(g.MaxBlockSignatures),
@@ -151,6 +177,9 @@ func (g *Genesis) SetParameters(p *Parameters) {
 	g.MaxBlockBytes, g.MaxBlockSignatures, g.MaxBlockTransfers = uint32(p.MaxBlockBytes), uint32(p.MaxBlockSignatures), uint32(p.MaxBlockTransfers)
 	g.MinDeposit, g.MaxDeposit, g.MaxMemberDeposit = p.MinDeposit, p.MaxDeposit, p.MaxMemberDeposit
 	g.BlockReward, g.RewardIntervalBlocks = p.BlockReward, p.RewardIntervalBlocks
+	if g.MassRestartPercent = nil; p.MassRestartPercent != g.Parameters().MassRestartPercent {
+		g.MassRestartPercent = new(p.MassRestartPercent)
+	}
 }
 
 // CountSlots returns the number of slots that cover a positive duration.

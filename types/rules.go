@@ -83,6 +83,11 @@ type Rules struct {
 	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
 	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
 	HasItemKinds bool
+	// HasIncarnations is set if the state lists the process of each validator that may approve (rules 11 to 14).
+	// A request for a registration is valid for IncarnationRequestBlocks, which is below MinIDRetentionBlocks.
+	// IncarnationBurst and IncarnationIntervalBlocks are a token bucket on one validator's registrations.
+	HasIncarnations                                                       bool
+	IncarnationRequestBlocks, IncarnationBurst, IncarnationIntervalBlocks uint64
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -261,6 +266,13 @@ func buildProtocolRules() []Rules {
 	version5.HasArchiveNodes = true
 	version5.ArchiveAttestationLifetime = day
 	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)
+	version5.HasIncarnations = false
+	version5.IncarnationRequestBlocks = 32
+	version5.IncarnationBurst = 32
+	version5.IncarnationIntervalBlocks = 1800
+	if version5.HasIncarnations {
+		version5.OperationKinds = append([]OperationKind{OperationRegisterIncarnation}, version5.OperationKinds...)
+	}
 
 	return []Rules{version1, version2, version3, version4, version5}
 }

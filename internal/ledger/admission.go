@@ -117,6 +117,9 @@ func (r *Registry) isAuthorized(member *Member, raw *types.RawTransaction) bool 
 	case types.OperationSignalVersion:
 		validator := r.findOwnValidator(member, operation.Node)
 		return validator != nil && *key == validator.TransportKey && r.CanSignalVersion(validator, operation.Version)
+	case types.OperationRegisterIncarnation:
+		validator := r.findOwnValidator(member, operation.Node)
+		return validator != nil && *key == validator.TransportKey && r.CanRegisterIncarnation(operation)
 	case types.OperationAttestArchive:
 		return r.mayAttestArchive(member, *key, operation)
 	default:
@@ -145,17 +148,20 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 		return err
 	}
 	parameters, rules, usage := &e.state.registry.Parameters, e.rules, &e.usage
+	// An incarnation's registration has its own limits and expiry.
+	isExempt := IsIncarnationRegistration(raw)
 	switch {
 	case e.lacksStake && !raw.IsOperation:
 		return ErrNoStake
-	case raw.Expiry.Before(e.blockTime):
+	case raw.Expiry.Before(e.blockTime) && !isExempt:
 		return fmt.Errorf("%w: expiry %v, block time %v", ErrExpired, raw.Expiry, e.blockTime)
-	case raw.Expiry.After(e.maxExpiry):
+	case raw.Expiry.After(e.maxExpiry) && !isExempt:
 		return fmt.Errorf("%w: expiry %v, block time %v", ErrExpiryTooFar, raw.Expiry, e.blockTime)
 	case usage.sizeBytes+len(raw.Bytes) > int(parameters.MaxBlockBytes),
 		usage.signatureCount == int(parameters.MaxBlockSignatures),
 		len(e.results.Outcomes)+raw.ItemCount > int(parameters.MaxBlockTransfers):
 		return ErrBlockFull
+	case isExempt:
 	case CountsAsOperation(raw) && !hasQuota(usage.operations, member.Name, rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock),
 		isRegistration(raw) && !hasQuota(usage.registrations, member.Name, rules.MaxRegistrationsPerBlock, rules.MaxMemberRegistrationsPerBlock):
 		return ErrOperationLimit
@@ -166,7 +172,7 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	u.sizeBytes += len(raw.Bytes)
 	u.signatureCount++
-	if CountsAsOperation(raw) {
+	if CountsAsOperation(raw) && !IsIncarnationRegistration(raw) {
 		u.operations = append(u.operations, member.Name)
 	}
 	if isRegistration(raw) {

@@ -46,6 +46,8 @@ func (e *Execution) executeOperation(member *Member, operation *types.Operation)
 		return e.replaceTransportKey(member, operation)
 	case types.OperationSignalVersion:
 		return registry.recordVersionSignal(operation)
+	case types.OperationRegisterIncarnation:
+		return e.registerIncarnation(operation)
 	case types.OperationAttestArchive:
 		return e.recordArchiveAttestation(operation)
 	case types.OperationCreateProposal:

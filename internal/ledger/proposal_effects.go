@@ -16,10 +16,14 @@ func (e *Execution) planProposal(proposal *types.Proposal, hasPassed bool) (appl
 		return registry.planRemoval(proposal.Validators, hasPassed, findMinDeposit(e.ledger.genesis))
 	case proposal.Kind == types.ProposalSetParameter:
 		changed, err := registry.Parameters.ApplyChange(e.ledger.genesis, proposal.Parameter, proposal.Value)
-		if err != nil || !e.isWithinBounds(&changed) {
+		if err != nil || !e.rules.HasParameter(proposal.Parameter) || !e.isWithinBounds(&changed) {
 			return nil, types.OutcomeInvalidParameter
 		}
-		return func() { registry.Parameters = changed }, types.OutcomeSettled
+		return func() {
+			// A permit's validity must not depend on the tip of its verifier.
+			e.endsEra = e.endsEra || changed.MassRestartPercent != registry.Parameters.MassRestartPercent
+			registry.Parameters = changed
+		}, types.OutcomeSettled
 	case proposal.Kind == types.ProposalSetArchiveNodes:
 		return registry.planArchiveNodes(proposal.ArchiveNodes)
 	case member == nil:

@@ -121,6 +121,7 @@ type Validator struct {
 	// SignaledVersion is that of the signal at signalHeight, or 0.
 	SignaledVersion types.ProtocolVersion
 	signalHeight    uint64
+	Incarnation     IncarnationEntry
 }
 
 // getDisconnectHeight returns the end of the grace period after ExitHeight.

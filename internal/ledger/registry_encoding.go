@@ -41,6 +41,9 @@ func (r *registryRecord) Code(c *codec.Coder) {
 	if r.Version.Rules().HasArchiveNodes {
 		r.codeArchiveNodes(c)
 	}
+	if r.Version.Rules().HasIncarnations {
+		r.codeIncarnations(c)
+	}
 }
 
 func (m *Member) code(c *codec.Coder) {

@@ -142,6 +142,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	if version.Rules().HasItemKinds && !s.registry.Rules().HasItemKinds {
 		registry.Version5Time = genesis.SlotEnd(slot)
 	}
+	if version.Rules().HasIncarnations && !s.version.Rules().HasIncarnations {
+		registry.Parameters.MassRestartPercent = types.DefaultMassRestartPercent
+	}
 	child.ids.dropExpired(version.Rules(), child.height, slot, genesis.SlotDuration())
 	return &child
 }
@@ -163,6 +166,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 		registry.addValidator(Validator{
 			Member: validator.Member, Key: validator.Key, TransportKey: validator.TransportKey,
 			Addresses: validator.Addresses, Status: StatusActive, Bonded: validator.Deposit,
+			Incarnation: IncarnationEntry{Incarnation: types.Incarnation{ID: validator.Incarnation}},
 		})
 	}
 	registry.Set = genesis.ValidatorSet()

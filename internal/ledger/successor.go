@@ -101,7 +101,11 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	genesis.CooperativeKey, genesis.TreasuryBalance, genesis.Members = treasury.OwnerKey, treasury.Balance, genesis.Members[1:]
 	// A value in genesis stays allowed, so one from a version without bounds must not be inherited.
 	ranges := genesis.ProtocolVersion().Rules().ParameterBounds.ComputeRanges(l.genesis, treasury.Balance)
-	genesis.SetParameters(new(ranges.ClampParameters(registry.Parameters)))
+	parameters := ranges.ClampParameters(registry.Parameters)
+	if !registry.Rules().HasIncarnations {
+		parameters.MassRestartPercent = genesis.Parameters().MassRestartPercent
+	}
+	genesis.SetParameters(&parameters)
 	genesis.Version5Time = registry.Version5Time
 	genesis.Predecessor = &types.Predecessor{
 		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),

@@ -46,7 +46,7 @@ func (n *node) pollConfirmation() {
 	if !n.replica.Consensus.BuildReport().CanConfirmDisk || !n.consumeConfirmation(n.getConfirmationCode()) {
 		return
 	}
-	if err := n.replica.Consensus.ConfirmIntactDisk(); err != nil {
+	if err := n.replica.Consensus.ConfirmIntactDisk(false); err != nil {
 		n.options.Logger.Error("the confirmation of an intact disk was refused", "error", err)
 	}
 }

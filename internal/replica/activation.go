@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
@@ -34,6 +35,10 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 	if !r.Chain.CanCheckIDs(finalized.Result.Registry.NextVersion().Rules()) {
 		return // Its stake would count, and approve no payment.
 	}
+	if finalized.Result.Registry.NextVersion().Rules().HasIncarnations && !r.Consensus.IsRegistered() &&
+		validator.Key == r.config.ValidatorKey.PublicKey() {
+		return // Its stake would count as lost until its registration.
+	}
 	r.nextActivationHeight = header.Height + operationRetryBlocks
 	if validator.Key != r.config.ValidatorKey.PublicKey() {
 		r.Context.Logger.Error("the validator key is not the registered one, so the validator stays pending", "validator", self)
@@ -58,8 +63,8 @@ func (r *Replica) detectOwnActivation(finalized *ledger.Finalized) {
 	}
 }
 
-// submitOperation appends a suffix to operation.ID, and signs it with the transport key. registry is the finalized one.
-func (r *Replica) submitOperation(registry *ledger.Registry, operation *types.Operation) {
+// signOperation appends a suffix to operation.ID, and signs it with the transport key. registry is the finalized one.
+func (r *Replica) signOperation(registry *ledger.Registry, operation *types.Operation) []byte {
 	// Every key of the member could use up an ID that it can predict. Each process of the key has its own IDs.
 	const suffixBytes = 8
 	prefix := binary.BigEndian.AppendUint64(types.EncodeInDomain("operation-id", &r.Context.GenesisHash), r.config.InstanceID)
@@ -72,10 +77,13 @@ func (r *Replica) submitOperation(registry *ledger.Registry, operation *types.Op
 		Operation: operation,
 	}
 	signed, err := transaction.Sign(r.Context.GenesisHash, r.config.TransportKey)
-	var raw types.RawTransaction
-	if err == nil {
-		raw, _, err = types.ParseRawTransaction(signed)
-	}
+	assert.That(err == nil, "the own operation %s is invalid: %v", operation.Kind, err)
+	return signed
+}
+
+// submitOperation passes the result of signOperation to the mempool.
+func (r *Replica) submitOperation(registry *ledger.Registry, operation *types.Operation) {
+	raw, _, err := types.ParseRawTransaction(r.signOperation(registry, operation))
 	if err == nil {
 		err = r.Pool.Add([]types.RawTransaction{raw}, registry.Height)[0]
 	}

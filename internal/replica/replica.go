@@ -4,7 +4,9 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -194,7 +196,7 @@ func (r *Replica) openChain() (err error) {
 
 // syncKinds are the messages that a node handles while its checkpoint is ahead (rule 28).
 var syncKinds = []wire.Kind{
-	wire.KindPresence, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
+	wire.KindPresence, wire.KindIncarnation, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
 	wire.KindErasRequest, wire.KindErasResponse, wire.KindStepsRequest, wire.KindStepsResponse,
 	wire.KindPieceRequest, wire.KindPieceResponse, wire.KindFrontierRequest, wire.KindFrontierResponse,
 }
@@ -241,6 +243,7 @@ func (r *Replica) openSync() error {
 
 func (r *Replica) openConsensus() error {
 	guardedKey, stored, err := signer.Open(signer.Config{
+		Stores: r.config.DigestStores, Seed: r.buildSignerSeed(),
 		GenesisHash: r.Context.GenesisHash, Key: r.config.ValidatorKey,
 		FS: r.config.FS, Path: r.joinPath(WatermarksFile), Digest: r.config.Digest, Headers: r.Store,
 	})
@@ -256,7 +259,7 @@ func (r *Replica) openConsensus() error {
 		Pipeline: r.Pipeline, AwaitsUnlistedDial: r.config.AwaitsUnlistedDial, IsDataCopied: r.config.IsDataCopied, HasLaunchMarker: r.config.HasLaunchMarker,
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
-		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch,
+		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch, SignOperation: r.signOperation,
 		GetBlockTimeLead: func() time.Duration { return time.Duration(r.blockTimeLead) },
 		WasStandby:       func() bool { return bool(r.wasStandby) },
 		OnRole: func() {
@@ -269,6 +272,11 @@ func (r *Replica) openConsensus() error {
 		},
 	}, stored)
 	return err
+}
+
+// buildSignerSeed returns a value that differs between processes, without a draw from the loop's random source.
+func (r *Replica) buildSignerSeed() [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "signer seed %d %d", r.config.InstanceID, r.Context.Env.Now().UnixNano()))
 }
 
 func (r *Replica) handleChainChange() {

@@ -100,6 +100,9 @@ func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, err
 	lowest, highest := ranges.Lowest.List(), ranges.Highest.List()
 	formatValue := func(p types.Parameter) string { return p.Name.FormatValue(*p.Value, s.config.Genesis.Decimals) }
 	for index, parameter := range registry.Parameters.List() {
+		if !registry.Rules().HasParameter(parameter.Name) {
+			continue
+		}
 		protocol.Parameters = append(protocol.Parameters, apitypes.Parameter{
 			Name: parameter.Name.TrimUnit(), Value: formatValue(parameter),
 			Minimum: formatValue(lowest[index]), Maximum: formatValue(highest[index]),

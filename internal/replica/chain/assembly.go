@@ -20,6 +20,8 @@ type Prologue struct {
 	Parent     types.Justification
 	Evidence   []types.Evidence
 	StrayVotes []types.Aggregate
+	// Registrations are register_incarnation transactions, of which the block's first batch has the admissible ones.
+	Registrations []byte
 }
 
 // Code defines the binary layout.
@@ -29,6 +31,9 @@ func (p *Prologue) Code(c *codec.Coder) {
 	p.Parent.Code(c)
 	codec.Slice(c, &p.Evidence, types.MaxEvidencePerBlock)
 	codec.Slice(c, &p.StrayVotes, types.MaxStrayVotesPerBlock)
+	if c.HasInput() || len(p.Registrations) > 0 {
+		c.Bytes(&p.Registrations, types.MaxBatchBytes)
+	}
 }
 
 func newPrologue(parent *candidate, block *types.Block) *Prologue {

@@ -34,10 +34,25 @@ func (c *Chain) Begin(prologue *Prologue, done func(*types.Header, error)) (*Bui
 		return nil, fmt.Errorf("parent at height %d is %d or more blocks above the finalized tip", height, MaxUnfinalizedDepth)
 	}
 	b, err := c.newBuilder(prologue.Parent.Header.Hash(), trustNothing, done)
-	if err == nil {
-		b.execute(func() error { return b.assembly.begin(prologue) }, nil)
+	if err != nil {
+		return nil, err
 	}
-	return b, err
+	if b.execute(func() error { return b.assembly.begin(prologue) }, nil); len(prologue.Registrations) > 0 {
+		b.addRegistrations(prologue.Registrations)
+	}
+	return b, nil
+}
+
+func (b *Builder) addRegistrations(batch []byte) {
+	var added [][]byte
+	b.execute(func() error {
+		included, err := b.assembly.execution.FilterRegistrations(batch)
+		if len(included) > 0 {
+			added = [][]byte{included}
+			b.assembly.block.Batches = append(b.assembly.block.Batches, included)
+		}
+		return err
+	}, func() { b.chain.ctx.RunOrFail(loop.LaneDisk, func() error { return b.writeBatches(added) }, nil) })
 }
 
 func (c *Chain) newBuilder(parentHash types.Hash, trust trustLevel, done func(*types.Header, error)) (*Builder, error) {

@@ -51,7 +51,7 @@ func TestBlockWithAPermitFromBeforeTheUpgradeIsFinalized(t *testing.T) {
 		proof := &protocol.Proof{Justification: storeReleasedBlock(t, s, s.Hosts[0], view)}
 		link := proof.NextLink(view)
 		approvals := s.SignMessage(link.ApprovalMessage(s.GenesisHash), 0, 1, 2)
-		proof.Permit = &types.Aggregate{Link: link, Multisignature: approvals}
+		proof.Permit = &protocol.Permit{Aggregate: types.Aggregate{Link: link, Multisignature: approvals}}
 		s.Deliver(s.Hosts[0], wire.KindAnnouncement, proof, s.Hosts...)
 		resume()
 		assertFirstVersions(t, s, version, types.MinLiveProtocolVersion, types.MaxProtocolVersion())

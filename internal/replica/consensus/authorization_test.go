@@ -63,7 +63,7 @@ func TestVoteNeedsAValidPermit(t *testing.T) {
 			v := newStoppedView(t)
 			link := v.proposal.NextLink(v.proposal.View)
 			permit := &types.Aggregate{Link: link, Multisignature: test.sign(v.Script, link.ApprovalMessage(v.GenesisHash))}
-			v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
+			v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: &protocol.Permit{Aggregate: *permit}}, v.victim)
 			if hasVoted := *v.replyCount > 0; hasVoted != test.isValid {
 				t.Errorf("the validator has voted: %t, expected %t", hasVoted, test.isValid)
 			}
@@ -75,7 +75,7 @@ func TestFinalizingVoteNeedsTheJustifyingCertificate(t *testing.T) {
 	v := newStoppedView(t)
 	link := types.NewFinalizingLink(v.proposal.NextLink(v.proposal.View).Target)
 	permit := &types.Aggregate{Link: link, Multisignature: v.SignMessage(link.ApprovalMessage(v.GenesisHash), 0, 2, 3)}
-	v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: permit}, v.victim)
+	v.Deliver(v.leader, wire.KindAnnouncement, &protocol.Proof{Justification: v.proposal.Justification, Permit: &protocol.Permit{Aggregate: *permit}}, v.victim)
 	if *v.replyCount > 0 {
 		t.Error("the validator voted for F without certificate(J)")
 	}

@@ -56,7 +56,7 @@ func (c *collection) collectIfNamed(proposal *protocol.Proposal) {
 
 func (c *collection) collectView(proposal *protocol.Proposal) {
 	c.proposedAt = c.ctx.Elapsed()
-	c.tallies.CollectView(proposal, c.turn.Set)
+	c.tallies.CollectView(proposal, c.turn.Registry().GetPermitThresholds())
 }
 
 // isAnnouncingView reports whether a stale timeout has only crossed the own proof of the current view.
@@ -174,8 +174,8 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 		}
 	}
 	switch {
-	case permitted.Header.EndsEra:
-		// After the end of an era, nobody votes on its links.
+	case permitted.Header.EndsEra, permitted.Permit.Terms.Kind != types.PermitOrdinary:
+		// After the end of an era, nobody votes on its links. The other kinds of permit may need any validator.
 		askThrough(len(byStake))
 	case link.IsFinalizing():
 		askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))

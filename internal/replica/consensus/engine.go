@@ -65,6 +65,8 @@ type Dependencies struct {
 	GetSyncedHeader func() *types.Header
 	// AwaitsUnlistedDial is that of recovery.Input.
 	AwaitsUnlistedDial func(minWait time.Duration) bool
+	// SignOperation returns the transaction of a validator's own operation. registry is the finalized one.
+	SignOperation func(registry *ledger.Registry, operation *types.Operation) []byte
 	// OnTurn is called on entering each view.
 	OnTurn func(schedule.Turn)
 	// OnRole is called after the own role changes.
@@ -83,6 +85,10 @@ type core struct {
 	ctx    *loop.Context
 	status *verified.Status
 	turn   schedule.Turn
+	// tip is the registry after the block that status finalizes.
+	tip *ledger.Registry
+	// signerState is that after the last request that has returned.
+	signerState signer.State
 	// pairs is the result of listRegisteredPairs for the tip.
 	pairs types.Bitmap
 	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
@@ -122,7 +128,11 @@ func (c *core) sendStatus(peer wire.Peer) {
 
 // checkSenderInstance calls accept unless rule 14 prefers another instance of sender's key.
 func (c *core) checkSenderInstance(sender wire.Peer, nonce protocol.Nonce, accept func()) {
-	c.Peers.CheckInstance(sender, accept, func() { c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
+	c.Peers.CheckInstance(sender, accept, func() {
+		if !c.isFenced() {
+			c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce))
+		}
+	})
 }
 
 // Engine is one validator's or observer's consensus.
@@ -133,6 +143,8 @@ type Engine struct {
 	pacemaker *pacemaker.Pacemaker
 	recovery  *recovery.Recovery
 
+	incarnation   *incarnation
+	storeMonitor  *storeMonitor
 	collection    *collection
 	leader        *leader
 	pending       *pendingProofs
@@ -140,6 +152,7 @@ type Engine struct {
 	slots         *slotClock
 	storage       *storage
 
+	widening   widening
 	continuity continuity
 	// interruption is nil unless restartRecovery has begun the present first query.
 	interruption *interruption
@@ -150,6 +163,7 @@ type Engine struct {
 // pipeline's events to the Handle methods.
 func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
 	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
+	shared.tip, shared.signerState = shared.Chain.Registry(), shared.Signer.GetState()
 	shared.turn.Schedule = schedule.New(ctx.DrawSeed, shared.Chain.Registry())
 	e := &Engine{
 		core:          shared,
@@ -162,7 +176,9 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}, latestQueries: map[types.NodeID]deferredQuery{}},
 	}
 	e.collection = &collection{core: shared, pending: e.pending}
-	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage}
+	e.incarnation = newIncarnation(shared, e.storage)
+	e.storeMonitor = &storeMonitor{incarnation: e.incarnation}
+	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage, incarnation: e.incarnation}
 	e.trigger = loop.NewTrigger(ctx, e.advance)
 	if err := e.storage.restoreStatus(stored); err != nil {
 		return nil, err
@@ -174,6 +190,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	loop.Handle(ctx, wire.KindTimeout, e.handleTimeout)
 	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
 	loop.Handle(ctx, wire.KindSubscribe, e.subscriptions.handleSubscription)
+	loop.Handle(ctx, wire.KindIncarnation, e.incarnation.handleNotice)
 	loop.Handle(ctx, wire.KindQuery, e.handleQuery)
 	loop.Handle(ctx, wire.KindQueryReply, e.handleQueryReply)
 	loop.Handle(ctx, wire.KindDuplicate, e.handleDuplicate)
@@ -190,6 +207,9 @@ func (e *Engine) Start(isHalted bool) {
 		e.storage.digestCheck = nil
 		e.storage.setCurrent(false)
 	}
+	if e.isFenced() {
+		e.endVersion4()
+	}
 	e.enterProvenView()
 	if isHalted {
 		e.Halt()
@@ -201,6 +221,10 @@ func (e *Engine) Start(isHalted bool) {
 func (e *Engine) HandleTick() {
 	e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
 	e.subscriptions.exchangeStatus()
+	if e.isFenced() && e.Peers.Role() != peers.RoleHalted {
+		e.incarnation.handleTick()
+		e.storeMonitor.handleTick()
+	}
 }
 
 // Halt stops signing and settling for good (rule 25).
@@ -217,7 +241,10 @@ func (e *Engine) advance() {
 	e.checkContinuity()
 	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
 		e.status.SetFinality(finality, e.Chain.HasExecutedBlock)
-		e.recordTip()
+		wasFenced := e.isFenced()
+		if e.recordTip(); e.isFenced() && !wasFenced {
+			e.endVersion4()
+		}
 	}
 	e.enterProvenView()
 	if e.Peers.Role() == peers.RoleHalted {
@@ -228,8 +255,8 @@ func (e *Engine) advance() {
 	for _, message := range resolved {
 		e.finishMessage(message)
 	}
-	e.advanceRecovery()
-	if proposal := e.leader.advance(e.canApprove(), e.pending.hasHigherProof); proposal != nil {
+	e.advanceRole()
+	if proposal := e.leader.advance(e.canPropose(), e.pacemaker.CountFailedViews(), e.pending.hasHigherProof); proposal != nil {
 		e.acceptProposal(e.Peers.SelfPeer(), proposal)
 	}
 	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))
@@ -237,6 +264,43 @@ func (e *Engine) advance() {
 	e.updateSelfDiagnosis()
 	e.recordPhase()
 	e.trigger.RunBy(e.ctx.Elapsed() + max(e.ctx.Slot/ticksPerSlot, e.ctx.GetLag()))
+}
+
+// advanceRole applies rules 11 to 14.
+func (e *Engine) advanceRole() {
+	switch {
+	case e.IsBehindCheckpoint():
+	case !e.isFenced():
+		e.advanceRecovery()
+	default:
+		e.setRole(e.incarnation.advance(e.getProvenHeight()))
+		e.subscriptions.requestProofsIfSyncing()
+	}
+}
+
+func (e *Engine) setRole(role peers.Role) {
+	previous := e.Peers.Role()
+	if role == previous {
+		return
+	}
+	if role.String() != previous.String() {
+		e.ctx.Logger.Info("state changed", "state", role.String(), "height", e.status.GetHeight())
+	}
+	if previous.CanVote() && (role == peers.RoleSyncing || role == peers.RoleStandby) {
+		e.voter = safety.NewVoter() // signBallot drops the signatures that the old one awaits.
+	}
+	if !e.isFenced() {
+		e.setVersion4Role(role)
+	} else if role == peers.RoleActive {
+		e.storage.isRolledBack = false
+	}
+	e.updateSelfDiagnosis()
+	e.Peers.SetRole(role)
+	if e.incarnation.censusExpiresAt = 0; role == peers.RoleStandby {
+		e.subscriptions.subscribeToPeers()
+	}
+	e.OnRole()
+	e.trigger.RunSoon()
 }
 
 // finishMessage continues with a message that has waited for its proofs.
@@ -249,7 +313,9 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 	case *protocol.Timeout:
 		e.countTimeout(resolved.sender.Node, message)
 	case *protocol.Query:
-		e.storage.answerQuery(resolved.sender, message)
+		if !e.isFenced() {
+			e.storage.answerQuery(resolved.sender, message)
+		}
 	case *protocol.QueryReply:
 		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
 	}
@@ -257,6 +323,7 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 
 func (e *Engine) recordTip() {
 	registry := e.Chain.Registry()
+	e.tip = registry
 	node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey())
 	if isListed {
 		e.Peers.SetSelf(node.ID)
@@ -267,6 +334,7 @@ func (e *Engine) recordTip() {
 	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
 	e.Peers.SetRules(e.Chain.Finality().Header.Rules())
+	e.incarnation.handleTip()
 	e.pacemaker.RecordFinality(e.ctx.Elapsed())
 }
 
@@ -298,6 +366,7 @@ func (e *Engine) enterProvenView() {
 	e.collection.enterView()
 	e.leader.enterView()
 	e.subscriptions.enterView()
+	e.incarnation.enterView()
 	e.Pipeline.HandleTurn(e.turn)
 	e.OnTurn(e.turn)
 	e.sendHeldPermit()

@@ -39,7 +39,7 @@ type interruption struct {
 
 // sumPairedStake returns the stake of the known pairs, or zero unless the own key is one of them.
 func (e *Engine) sumPairedStake() uint64 {
-	if self, isRegistered := e.Peers.Self(); isRegistered {
+	if self, isRegistered := e.Peers.Self(); isRegistered && !e.isFenced() {
 		if pairs := e.listKnownPairs(); pairs.Has(self) {
 			return e.turn.Set.SumStake(pairs)
 		}

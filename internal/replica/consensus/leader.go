@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -17,19 +18,22 @@ import (
 // leader applies rule 8 in the views that this validator leads.
 type leader struct {
 	*core
-	collection *collection
-	slots      *slotClock
-	storage    *storage
-	state      *leaderState
+	collection  *collection
+	slots       *slotClock
+	storage     *storage
+	incarnation *incarnation
+	state       *leaderState
 }
 
 // leaderState is the progress in one view.
 type leaderState struct {
 	// collectedLink is the earlier permit whose votes are being collected.
-	collectedLink           types.Link
-	enteredAt               time.Duration
-	isStoring, isViewStored bool
-	hasChosenBlock          bool
+	collectedLink             types.Link
+	enteredAt                 time.Duration
+	isStoring, isViewStored   bool
+	hasChosenBlock, hasProbed bool
+	// kind is that of the permits, as of the last census that could complete one.
+	kind types.PermitKind
 	// permitsDueAt is when the permits that validators send on entering the view have arrived.
 	permitsDueAt time.Duration
 	// sealed is the unsigned proposal, from when its block is complete until it is sent.
@@ -47,7 +51,7 @@ func (l *leader) enterView() {
 }
 
 // advance returns the own proposal when it has just been sent, and otherwise nil.
-func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.Proposal {
+func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending func() bool) *verified.Proposal {
 	state := l.state
 	l.repeatVoteRequest()
 	if !l.Peers.IsSelf(l.turn.Leader) || !canPropose || l.status.GetHighestRound() >= l.turn.View.Round() {
@@ -73,13 +77,32 @@ func (l *leader) advance(canPropose bool, isProofPending func() bool) *verified.
 		l.trigger.RunBy(state.permitsDueAt)
 	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Tuning().Views.RoundDelay:
 		// Validators would refuse a source below a proof whose block is on its way.
+	case l.isFenced() && !l.chooseKind(l.incarnation.getCensus(), failedViewCount):
 	default:
 		l.chooseBlock()
 	}
 	if state.sealed == nil {
 		return nil
 	}
+	if l.isFenced() {
+		census := l.incarnation.takeCensus()
+		if l.chooseKind(census, failedViewCount); state.kind != types.PermitOrdinary {
+			state.sealed.Kind, state.sealed.Candidates = state.kind, census.List
+		}
+	}
 	return l.sendProposal()
+}
+
+// chooseKind applies rule 13, and reports whether a permit is possible.
+func (l *leader) chooseKind(census *fencing.Census, failedViewCount int) bool {
+	kind, isPossible := census.ChooseKind(l.turn.View, failedViewCount)
+	if isPossible {
+		l.state.kind = kind
+	} else if !l.state.hasProbed {
+		l.state.hasProbed = true
+		l.Peers.ProbeValidators() // An answer ends the silence of a validator whose probe was lost.
+	}
+	return isPossible
 }
 
 func (l *leader) scheduleRepeat(interval time.Duration) {
@@ -113,6 +136,9 @@ func (l *leader) chooseBlock() {
 	state.hasChosenBlock = true
 	prologue := &chain.Prologue{View: l.turn.View, Slot: slot, Parent: *source}
 	prologue.Evidence, prologue.StrayVotes = l.Enforcer.SelectForBlock(registry)
+	if l.isFenced() {
+		prologue.Registrations = l.incarnation.roster.SelectRegistrations(l.ctx.GenesisHash, registry, l.incarnation.describeSelf())
+	}
 	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, seal broadcast.Seal) {
 		state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, Seal: seal}
 		l.trigger.RunSoon()

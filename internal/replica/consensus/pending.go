@@ -290,11 +290,13 @@ func (q *pendingProofs) fetchBlock(p *pendingProof) {
 // spares the leader's link. Later the sender is one of only two sources half of the time, because
 // most signers by count may be faulty.
 func (q *pendingProofs) listBlockSources(p *pendingProof) (sources []wire.Peer) {
-	quorum := p.proof.Permit
-	if quorum == nil {
-		quorum = &p.proof.Certificates[len(p.proof.Certificates)-1]
+	var signers types.Bitmap
+	if permit := p.proof.Permit; permit != nil {
+		signers = permit.ListSigners()
+	} else {
+		signers = p.proof.Certificates[len(p.proof.Certificates)-1].Signers
 	}
-	for node := range quorum.Signers.All() {
+	for node := range signers.All() {
 		if signer, isConnected := q.Peers.FindPreferred(node); isConnected {
 			sources = append(sources, signer)
 		}

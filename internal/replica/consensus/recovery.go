@@ -2,15 +2,12 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/recovery"
-	"marlowe.example/marrow/internal/replica/consensus/safety"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -110,6 +107,10 @@ func (e *Engine) HandleLaterFinality(finality *types.Justification) {
 // updateSelfDiagnosis tells peers whether the process is slow. One that cannot complete recovery says so
 // too, which makes them prefer another instance of its key (rule 14).
 func (e *Engine) updateSelfDiagnosis() {
+	if e.isFenced() {
+		e.Peers.SetSlow(e.storage.isSlow() || e.storage.isHung())
+		return
+	}
 	role := e.Peers.Role()
 	isRecovering := role == peers.RoleSyncing || role == peers.RoleRecovering || role == peers.RoleStandby
 	isBlocked := isRecovering && e.ctx.Elapsed() > e.ctx.Tuning().Recovery.ResendInterval &&
@@ -119,19 +120,27 @@ func (e *Engine) updateSelfDiagnosis() {
 	e.Peers.SetSlow(isBlocked || needsConfirmation || isDeferring || e.storage.isSlow() || e.storage.isHung())
 }
 
-// ConfirmIntactDisk records an operator's statement that the disk has everything that the key has
-// signed, which gives the process current state (rule 12). It fails if the process knows otherwise.
-func (e *Engine) ConfirmIntactDisk() error {
-	if err := e.checkConfirmable(); err != nil {
-		return err
+// endVersion4 runs when the tip first has rules with incarnations. Their registry starts empty, so a process
+// that is active in the last views of version 4 counts as confirmed until it is registered. One that only syncs
+// those views may have been replaced.
+func (e *Engine) endVersion4() {
+	role := e.Peers.Role()
+	isAtSwitch := e.turn.View+missedViewLimit > e.Chain.Finality().LastLink().View()
+	if e.incarnation.catchUp.IsDone = role != peers.RoleSyncing; role == peers.RoleActive && isAtSwitch {
+		e.incarnation.changeIdentity(func(fence *signer.Fence) { fence.ConfirmedEntries = []types.IncarnationID{{}} })
 	}
-	e.ctx.Logger.Warn("the operator has confirmed that the disk is intact", "height", e.status.GetHeight())
+	e.storage.digestCheck, e.storage.maxDigestView, e.storage.deferredQueries, e.interruption = nil, nil, nil, nil
+	e.storage.isCurrentObserver = false
+	e.storage.setCurrent(false)
+	e.recovery.Restart(0)
+}
+
+// confirmVersion4Disk gives the process current state.
+func (e *Engine) confirmVersion4Disk() {
 	e.storage.storeAndSign(signer.Request{}, nil)
 	e.storage.setCurrent(true)
 	e.storage.digestCheck, e.interruption = nil, nil
 	e.repeatQueryReplies()
-	e.trigger.RunSoon()
-	return nil
 }
 
 // repeatQueryReplies answers each node's last query as if it had been sent again, which in a large network takes many slots.
@@ -168,22 +177,7 @@ func (e *Engine) HandleOwnActivation(nextSet *types.ValidatorSet) {
 	e.storage.hasActivatedSet = isAllNew && e.Peers.IsSelf(nextSet.Validators()[0].Index)
 }
 
-func (e *Engine) checkConfirmable() error {
-	switch role := e.Peers.Role(); {
-	case role == peers.RoleActive || role == peers.RoleObserver || role == peers.RoleHalted:
-		return fmt.Errorf("the node's state is %s, expected recovering", role)
-	case !e.buildRecoveryInput().IsValidator:
-		return errors.New("the node's keys do not vote")
-	case e.storage.isRolledBack:
-		return errors.New("at its start, the node lacked blocks or signatures that it had stored earlier, so its disk is not intact")
-	}
-	return nil
-}
-
 func (e *Engine) advanceRecovery() {
-	if e.IsBehindCheckpoint() {
-		return
-	}
 	e.applyDigestCheck()
 	mayBeReplaced := e.applyInterruption()
 	in := e.buildRecoveryInput()
@@ -221,19 +215,14 @@ func (e *Engine) advanceRecovery() {
 // allowForSecondQuery runs on entering a view. If the process can first approve in it, then
 // after a common restart so can the leader, which must complete its second query before it proposes.
 func (e *Engine) allowForSecondQuery() {
-	isFirstUsable := e.Peers.Role() == peers.RoleRecovering && e.turn.View == e.recovery.GetLastSkippedView()+1
+	isFirstUsable := !e.isFenced() && e.Peers.Role() == peers.RoleRecovering && e.turn.View == e.recovery.GetLastSkippedView()+1
 	if isFirstUsable && !e.Peers.IsActive(e.turn.Leader) {
 		e.pacemaker.PostponeTimers(e.ctx.Tuning().Recovery.SecondQueryAllowance)
 	}
 }
 
-func (e *Engine) setRole(role peers.Role) {
-	if role == e.Peers.Role() {
-		return
-	}
-	if role.String() != e.Peers.Role().String() {
-		e.ctx.Logger.Info("state changed", "state", role.String(), "height", e.status.GetHeight())
-	}
+// setVersion4Role precedes a change of the role.
+func (e *Engine) setVersion4Role(role peers.Role) {
 	if role == peers.RoleActive {
 		// The digest may vouch only for a record that has the query's proofs.
 		e.storage.storeAndSign(signer.Request{EndsRecovery: true, ApprovalFloor: e.recovery.GetApprovalFloor()}, nil)
@@ -241,8 +230,6 @@ func (e *Engine) setRole(role peers.Role) {
 	e.storage.digestCheck = nil
 	if role != peers.RoleSyncing && role != peers.RoleStandby {
 		e.interruption = nil
-	} else if e.Peers.Role().CanVote() {
-		e.voter = safety.NewVoter() // signBallot drops the signatures that the old one awaits.
 	}
 	switch s := e.storage; {
 	case role == peers.RoleObserver && s.isCurrent && s.maxDigestView != nil:
@@ -256,17 +243,14 @@ func (e *Engine) setRole(role peers.Role) {
 	e.storage.hasActivatedSet = e.storage.hasActivatedSet && (role == peers.RoleSyncing || role == peers.RoleRecovering)
 	endsFirstQuery := e.Peers.Role() == peers.RoleSyncing && role == peers.RoleObserver
 	e.storage.isCurrentObserver = endsFirstQuery && e.findEraEndingBlock() == nil && e.isOnlyHostOfJoiningKey()
-	e.updateSelfDiagnosis()
 	e.Peers.SetLastSkippedView(e.recovery.GetLastSkippedView())
-	e.Peers.SetRole(role)
-	if role == peers.RoleStandby {
-		e.subscriptions.subscribeToPeers()
-	}
-	e.OnRole()
-	e.trigger.RunSoon()
 }
 
 func (e *Engine) handleQuery(sender wire.Peer, query *protocol.Query) {
+	if e.isFenced() {
+		e.sendStatus(sender) // The sender lacks the blocks of the upgrade.
+		return
+	}
 	e.checkSenderInstance(sender, query.Nonce, func() {
 		if !e.storage.answerQuery(sender, query) {
 			e.pending.addStatus(sender, query.Status, query)
@@ -283,6 +267,9 @@ func (e *Engine) handleQueryReply(sender wire.Peer, reply *protocol.QueryReply) 
 }
 
 func (e *Engine) handleDuplicate(sender wire.Peer, nonce *protocol.Nonce) {
+	if e.isFenced() {
+		return
+	}
 	e.recovery.HandleDuplicate(e.buildRecoveryInput(), sender.Node, *nonce)
 	e.trigger.RunSoon()
 }

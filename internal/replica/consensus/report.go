@@ -14,6 +14,8 @@ import (
 // maxNamedValidators bounds the indexes listed in a waiting reason.
 const maxNamedValidators = 20
 
+const haltedReason = "conflicting finality was verified; see the fork report"
+
 // Report describes the engine for `marrow status` and the metrics.
 type Report struct {
 	Role   peers.Role
@@ -40,13 +42,16 @@ func (e *Engine) BuildReport() Report {
 		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
 		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
 	}
+	if e.isFenced() {
+		e.fillFencingReport(&report)
+		return report
+	}
 	isRecovering := report.Role == peers.RoleSyncing || report.Role == peers.RoleRecovering
 	switch q := e.recovery.GetProgress(); {
 	case report.Role == peers.RoleHalted:
-		report.WaitingReason = "conflicting finality was verified; see the fork report"
+		report.WaitingReason = haltedReason
 	case isRecovering && e.storage.getStoredHeight() > 0:
-		report.WaitingReason = fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
-			e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
+		report.WaitingReason = e.describeStoredHeight()
 	case e.GetBackupIndication() != "":
 		report.WaitingReason = fmt.Sprintf("recovery cannot exclude a finalized block above height %d, because %s; its peers claim height %d",
 			e.status.GetHeight(), e.GetBackupIndication(), e.Peers.FindMaxHeight())
@@ -54,12 +59,12 @@ func (e *Engine) BuildReport() Report {
 	case q != nil && (isRecovering || (report.Role == peers.RoleStandby && q.LacksCurrentState && !q.HasDuplicates)):
 		report.MissingReplies = slices.DeleteFunc(peers.SortByStake(q.Set), q.Counted.Has)
 		self, _ := e.Peers.Self()
-		report.CanConfirmDisk = q.LacksCurrentState && !q.Current.Has(self) && e.checkConfirmable() == nil
+		report.CanConfirmDisk = q.LacksCurrentState && !q.Current.Has(self) && e.checkConfirmable() == nil && !e.storage.isRolledBack
 		report.WaitingReason = e.describeQuery(q, report.MissingReplies)
 	case report.Role == peers.RoleRecovering:
 		report.WaitingReason = fmt.Sprintf("recovery waits for view %d to end, because this key may have signed up to that view", e.recovery.GetLastSkippedView())
 		// The view may need validators whose queries wait for the current state of this process.
-		report.CanConfirmDisk = e.pacemaker.IsStalled(e.ctx.Elapsed()) && !e.storage.isCurrent && e.checkConfirmable() == nil
+		report.CanConfirmDisk = e.pacemaker.IsStalled(e.ctx.Elapsed()) && !e.storage.isCurrent && e.checkConfirmable() == nil && !e.storage.isRolledBack
 		if report.CanConfirmDisk {
 			report.WaitingReason += "; other nodes may still wait for the replies of missing validators"
 		}
@@ -74,6 +79,11 @@ func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
 
 // HasCurrentState reports whether the process's replies claim current state (rule 12).
 func (e *Engine) HasCurrentState() bool { return e.storage.isCurrent || e.storage.isCurrentObserver }
+
+func (e *Engine) describeStoredHeight() string {
+	return fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
+		e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
+}
 
 func (e *Engine) describeStall() string {
 	if provenHeight := e.getProvenHeight(); provenHeight > 0 {

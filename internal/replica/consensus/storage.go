@@ -92,6 +92,7 @@ func (s *storage) restoreStatus(record signer.Stored) error {
 		}
 	}
 	if len(record.Proofs) == 0 {
+		s.isCurrent = record.IsCurrent && !s.isRolledBack
 		return nil
 	}
 	var stored storedProofs
@@ -188,6 +189,9 @@ func (s *storage) storeAndSign(request signer.Request, done func(response signer
 	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
 	endsDigest := s.maxDigestView != nil && stored.GetView() > *s.maxDigestView
+	if request.Fence == nil {
+		request.Fence = s.buildFence()
+	}
 	var response signer.Response
 	s.ctx.RunDiskWait(func() (err error) {
 		if endsDigest {
@@ -203,6 +207,9 @@ func (s *storage) storeAndSign(request signer.Request, done func(response signer
 		return err
 	}, func() {
 		s.lastDuration, s.requestTimes = s.ctx.Elapsed()-s.requestTimes[0], s.requestTimes[1:]
+		if s.signerState = response.State; request.Fence != nil {
+			s.trigger.RunSoon()
+		}
 		if done != nil && s.Peers.Role() != peers.RoleHalted {
 			done(response, &stored.Status)
 		}

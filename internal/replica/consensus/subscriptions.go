@@ -19,6 +19,8 @@ const (
 type subscriptions struct {
 	*core
 	subscribers []subscriber
+	// requestAt is the earliest time of the next request of requestProofsIfSyncing.
+	requestAt time.Duration
 }
 
 type subscriber struct {
@@ -34,6 +36,14 @@ func (s *subscriptions) exchangeStatus() {
 		s.sendStatus(peer)
 	}
 	if role := s.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
+		s.subscribeToPeers()
+	}
+}
+
+// requestProofsIfSyncing finds the latest view and block for a process that catches up.
+func (s *subscriptions) requestProofsIfSyncing() {
+	if now := s.ctx.Elapsed(); s.Peers.IsSyncing() && now >= s.requestAt {
+		s.requestAt = now + s.ctx.Tuning().Fencing.SubscriptionInterval
 		s.subscribeToPeers()
 	}
 }

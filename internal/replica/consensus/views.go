@@ -56,9 +56,9 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	actions := e.pacemaker.Advance(pacemaker.Input{
-		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive, IsLeader: e.Peers.IsSelf(e.turn.Leader),
+		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive || e.isFenced(), IsLeader: e.Peers.IsSelf(e.turn.Leader),
 		MustSkip: e.recovery.MustSkip(view), IsProposalOutdated: e.isProposalOutdated(), Lag: e.ctx.GetLag(),
-		CertificateCount: e.countPendingCertificates(), Signers: e.listOwnProposalSigners(),
+		CertificateCount: e.countPendingCertificates(), Signers: e.listOwnProposalSigners(), MayLackPermit: e.incarnation.mayLackPermit(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)

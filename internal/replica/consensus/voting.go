@@ -14,10 +14,43 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// canApprove reports whether the validator may propose and approve in the
-// current view (rules 10 and 13).
+// isUsableView reports whether the validator may propose or approve at all in the current view (rule 10).
+func (e *Engine) isUsableView() bool {
+	if !e.isFenced() {
+		return e.Peers.Role() == peers.RoleActive && !e.recovery.MustSkip(e.turn.View)
+	}
+	return e.Peers.Role().CanVote() && e.turn.View != types.FirstView(e.turn.View.Era())
+}
+
+// canPropose reports whether the validator leads the current view if it is drawn.
+func (e *Engine) canPropose() bool {
+	return e.isUsableView() && (!e.incarnation.isOmitted() || e.pacemaker.IsStalled(e.ctx.Elapsed()))
+}
+
+// canApprove reports whether the validator may approve in the current view (rule 13).
 func (e *Engine) canApprove() bool {
-	return e.Peers.Role() == peers.RoleActive && !e.recovery.MustSkip(e.turn.View)
+	if !e.isUsableView() || !e.isFenced() {
+		return e.isUsableView()
+	}
+	var terms types.PermitTerms
+	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil {
+		terms = proposal.Terms()
+	}
+	fence := e.buildApprovalFence(terms)
+	return fence != nil && e.signerState.MayApprove(fence)
+}
+
+// buildApprovalFence returns the fence of an approval under terms in the current view, or nil like buildFence.
+func (e *Engine) buildApprovalFence(terms types.PermitTerms) *signer.Fence {
+	fence, proposal := e.buildFence(), e.voter.FindProposal(e.turn.View)
+	if fence == nil {
+		return nil
+	}
+	fence.Terms = terms
+	if id := e.signerState.ID; proposal != nil && proposal.Terms() == terms && slices.Contains(proposal.Content().Candidates, id) {
+		fence.Listed = id
+	}
+	return fence
 }
 
 func (e *Engine) buildVoterInput() safety.Input {
@@ -148,20 +181,23 @@ func (e *Engine) assertSignable(ballot safety.Ballot) {
 	}
 	if link := ballot.Approval; link != (types.Link{}) {
 		assert.That(e.canApprove() && link.View() == e.turn.View, "approval of %v in view %d", link, e.turn.View)
+		assert.That(link.View().Era() == e.tip.Set.Era(), "approval of %v under the registry of era %d", link, e.tip.Set.Era())
 		assert.That(e.Chain.HasExecutedBlock(link.Target.Hash), "approval of %v without its block", link)
 		assert.That(!link.IsFinalizing() || highestRound >= link.Source.Round, "approval of %v without permit(J)", link)
 	}
 }
 
-func (e *Engine) signBallot(ballot safety.Ballot) {
-	e.assertSignable(ballot)
+func (e *Engine) signBallot(ballot safety.Request) {
+	e.assertSignable(ballot.Ballot)
 	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, ApprovalFloor: e.recovery.GetApprovalFloor()}
+	request.Fence = e.buildApprovalFence(ballot.Terms)
 	voter := e.voter
 	e.storage.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
 		if e.checkContinuity(); e.voter != voter {
 			return // Another instance may have taken over since the decision to sign.
 		}
-		e.performVoterActions(e.voter.HandleSignatures(e.buildVoterInput(), ballot, response.Vote, response.Approval))
+		signatures := safety.Signatures{Vote: response.Vote, Approval: response.Approval, IsCandidate: response.IsCandidate}
+		e.performVoterActions(e.voter.HandleSignatures(e.buildVoterInput(), ballot, signatures))
 		if response.Vote == nil {
 			return
 		}
@@ -174,7 +210,10 @@ func (e *Engine) signBallot(ballot safety.Ballot) {
 
 func (e *Engine) sendReply(reply *safety.Reply) {
 	self := e.Peers.SelfPeer()
-	shares := &protocol.Shares{Validator: self.Node, Vote: reply.Vote, Approval: reply.Approval}
+	shares := &protocol.Shares{
+		Validator: self.Node, Vote: reply.Vote, Approval: reply.Approval,
+		Terms: reply.Terms, IsCandidate: reply.IsCandidate,
+	}
 	payload := codec.Encode(shares)
 	for _, recipient := range reply.Recipients {
 		if recipient == self {

@@ -46,6 +46,8 @@ const (
 	LaneSync
 	// LaneSnapshot writes state snapshots.
 	LaneSnapshot
+	// LaneDigestStore asks a digest store that has failed whether it answers again.
+	LaneDigestStore
 	LaneCount
 )
 

@@ -1,7 +1,6 @@
 package peers
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -21,25 +20,6 @@ const (
 type challenge struct {
 	startedAt      time.Duration
 	accept, refuse func()
-}
-
-// sortInstances applies rule 14: an active instance first, then one that is not slow and votes, then one that is not slow, then the lowest ID.
-func (t *Table) sortInstances(node types.NodeID) {
-	getRank := func(candidate *instance) int {
-		switch {
-		case candidate.role == RoleActive:
-			return 0
-		case !candidate.isSlow && candidate.role == RoleRecovering:
-			return 1
-		case !candidate.isSlow:
-			return 2
-		}
-		return 3
-	}
-	slices.SortFunc(t.instances[node], func(left, right *instance) int {
-		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
-	})
-	t.updatePreferred(node)
 }
 
 // CheckInstance calls accept if peer is the instance of its key to deal with. If

@@ -116,7 +116,7 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	}
 	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
 	t.recordPresence(sender, message)
-	t.sortInstances(peer.Node)
+	t.SortInstances(peer.Node)
 	if hasTakenOver && t.findPreferred(peer.Node) != sender {
 		t.CheckPair(peer.Node)
 	}

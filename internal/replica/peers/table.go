@@ -95,6 +95,7 @@ type Table struct {
 	failures       [dutyCount]map[types.NodeID]failureRecord
 	relayer        *relayer
 	suspicion      ownSuspicion
+	listener       Listener
 }
 
 // NewTable returns an empty table for the process with instanceID.
@@ -168,11 +169,14 @@ func (t *Table) Add(peer wire.Peer) {
 	added := &instance{peer: peer}
 	t.connected = append(t.connected, added)
 	t.instances[peer.Node] = append(t.instances[peer.Node], added)
-	t.sortInstances(peer.Node)
+	t.SortInstances(peer.Node)
 	t.recordMeshProgress()
 	t.relayer.handleConnection(peer.Node)
 	if t.suspicion.isAnnounced {
 		t.sendSuspicion(peer) // It precedes the height, from which the peer starts to sync.
+	}
+	if t.listener != nil {
+		t.listener.HandleConnection(peer) // The notice precedes the role, which it qualifies.
 	}
 	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
 }

@@ -54,6 +54,9 @@ func New(drawSeed types.Hash, registry *ledger.Registry) *Schedule {
 	return s
 }
 
+// Registry returns the registry from which the schedule is drawn.
+func (s *Schedule) Registry() *ledger.Registry { return s.registry }
+
 func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
 	return registry.Height >= absenceBlockCount && registry.Height-registry.Participation[index].LastVoteHeight >= absenceBlockCount
 }

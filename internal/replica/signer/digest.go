@@ -9,7 +9,11 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/base/codec"
 )
+
+// This file serves package recovery, and is deleted with it.
 
 // Version 1 has one hash, and version 2 has two.
 const digestVersion = 2
@@ -67,4 +71,73 @@ func (d Digest) remove() error {
 		return err
 	}
 	return nil
+}
+
+// checkVersion4Digest runs at the start of a signer without an incarnation, and reports whether its record is current.
+func (s *Signer) checkVersion4Digest(isDamaged bool) (isCurrent bool, err error) {
+	isProvisioned := s.record.incarnation.location == locationUnclaimed
+	isMatch, hasDigest := s.config.Digest.compareRecord(s.saved)
+	if err := s.loadRollback(isDamaged || (hasDigest && !isMatch)); err != nil {
+		return false, err
+	}
+	s.record.incarnation = incarnation{}
+	isCurrent = (isMatch || isProvisioned) && s.saved != nil && !s.isRolledBack
+	if err := s.SetActive(isCurrent); err != nil || !isProvisioned {
+		return isCurrent, err
+	}
+	return isCurrent, s.saveVersion4Record()
+}
+
+func (s *Signer) saveVersion4Record() error {
+	encoded := codec.Encode(&s.record)
+	if bytes.Equal(encoded, s.saved) {
+		return nil
+	}
+	if err := s.updateDigest(encoded); err != nil {
+		return err
+	}
+	if err := s.writeRecord(); err != nil {
+		return err
+	}
+	return s.updateDigest(encoded)
+}
+
+// endVersion4Digest precedes the first incarnation, whose volatile store may use the same file.
+func (s *Signer) endVersion4Digest() error {
+	s.isActive = false
+	return s.config.Digest.remove()
+}
+
+// SetActive starts or stops vouching for the stored record with the digest.
+func (s *Signer) SetActive(isActive bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.record.incarnation.ID.IsZero() {
+		return s.err
+	}
+	s.isActive = isActive
+	if s.err == nil && isActive {
+		s.err = s.clearRollback()
+	}
+	if s.err == nil {
+		s.err = s.updateDigest(s.saved)
+	}
+	return s.err
+}
+
+// updateDigest leaves no digest of an older record, which a restored disk could
+// match. Having none is always safe, so only a failed removal is an error.
+// next is the record that is about to be stored, or else the stored one.
+func (s *Signer) updateDigest(next []byte) error {
+	if s.isActive {
+		s.hasDigest = true
+		if s.config.Digest.write(s.saved, next) {
+			return nil
+		}
+	}
+	if !s.hasDigest || s.isRolledBack {
+		return nil
+	}
+	s.hasDigest = false
+	return s.config.Digest.remove()
 }

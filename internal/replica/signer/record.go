@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	recordVersion = 2
+	// A record has version 2 until it has an incarnation, so that the previous release can still read it.
+	unfencedRecordVersion, fencedRecordVersion = 2, 3
 	// versionMarker precedes the version. A version 1 record has neither, and starts
 	// with a source round, which is always lower.
 	versionMarker = math.MaxUint64
@@ -25,19 +26,43 @@ type record struct {
 	// finalized is the block of the last finalizing vote, or nil.
 	finalized *types.Header
 	proofs    []byte
+
+	incarnation incarnation
+	// suspended, unless nil, is the incarnation whose store has stopped answering.
+	suspended *incarnation
 }
 
 func (r *record) Code(c *codec.Coder) {
-	marker, version := uint64(versionMarker), uint32(recordVersion)
-	c.Uint64(&marker)
-	if c.Uint32(&version); version != recordVersion {
-		c.Fail(fmt.Errorf("watermarks have version %d, but this release reads versions up to %d", version, recordVersion))
+	marker, version := uint64(versionMarker), uint32(unfencedRecordVersion)
+	if !r.incarnation.ID.IsZero() || r.incarnation.location == locationUnclaimed {
+		version = fencedRecordVersion
 	}
+	c.Uint64(&marker)
+	if c.Uint32(&version); version != unfencedRecordVersion && version != fencedRecordVersion {
+		c.Fail(fmt.Errorf("watermarks have version %d, but this release reads versions up to %d", version, fencedRecordVersion))
+	}
+	r.codeWatermarks(c)
+	if version == fencedRecordVersion {
+		r.incarnation.Code(c)
+		codec.Optional(c, &r.suspended)
+	}
+	c.Rest(&r.proofs)
+}
+
+func (r *record) codeWatermarks(c *codec.Coder) {
 	r.approved.Code(c)
 	r.voted.Code(c)
 	c.Uint64(&r.approvalFloor)
 	codec.Optional(c, &r.finalized)
-	c.Rest(&r.proofs)
+}
+
+// fencedRecord is the part of a record whose changes need a new digest. Proofs do not, because no safety rests on them.
+type fencedRecord record
+
+func (r *fencedRecord) Code(c *codec.Coder) {
+	(*record)(r).codeWatermarks(c)
+	r.incarnation.Identity.Code(c)
+	c.Uint8((*uint8)(&r.incarnation.location))
 }
 
 type version1Record record

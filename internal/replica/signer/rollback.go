@@ -26,7 +26,9 @@ func (s *Signer) loadRollback(isDetected bool) error {
 	if err != nil {
 		return fmt.Errorf("store the rollback marker: %w", err)
 	}
-	s.isRolledBack = true
+	if s.isRolledBack = true; !s.record.incarnation.ID.IsZero() {
+		return nil
+	}
 	if invalidRecord := []byte(RollbackMarkerSuffix); s.config.Digest.write(invalidRecord, invalidRecord) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,10 @@ type Config struct {
 	Key    bls.Signer
 	FS     vfs.FS
 	Path   string
+	Stores Stores
+	// Seed must be random per process.
+	Seed [32]byte
+	// Digest is used until the signer has an incarnation.
 	Digest Digest
 	// Headers has each block before its finalizing vote is requested.
 	Headers Headers
@@ -47,9 +52,14 @@ type Signer struct {
 	file      *blockstore.StateFile
 	publicKey bls.PublicKey
 
-	mutex     sync.Mutex
-	record    record
-	saved     []byte
+	mutex  sync.Mutex
+	record record
+	saved  []byte
+	// savedFenced is the fencedRecord whose digest this process has last stored.
+	savedFenced []byte
+	random      *rand.ChaCha8
+	// storeErr is the first failure of a store since the last attempt to return to the best one.
+	storeErr  error
 	isActive  bool
 	hasDigest bool
 	// isRolledBack says that the rollback marker exists.
@@ -64,7 +74,7 @@ func Open(config Config) (*Signer, Stored, error) {
 	if err != nil && !stored.IsDamaged {
 		return nil, stored, err
 	}
-	s := &Signer{config: config, file: file, saved: saved, hasDigest: true}
+	s := &Signer{config: config, file: file, saved: saved, hasDigest: true, random: rand.NewChaCha8(config.Seed)}
 	if config.Key != nil {
 		s.publicKey = config.Key.PublicKey()
 	}
@@ -74,12 +84,12 @@ func Open(config Config) (*Signer, Stored, error) {
 		}
 		stored.Proofs = s.record.proofs
 	}
-	isMatch, hasDigest := config.Digest.compareRecord(saved)
-	if err := s.loadRollback(stored.IsDamaged || (hasDigest && !isMatch)); err != nil {
-		return nil, stored, errors.Join(err, file.Close())
+	if s.record.incarnation.ID.IsZero() {
+		stored.IsCurrent, err = s.checkVersion4Digest(stored.IsDamaged)
+	} else if err = s.loadRollback(s.resumeIncarnation()); err == nil {
+		err = s.saveRecord()
 	}
-	stored.IsCurrent, stored.IsOutdated = isMatch && saved != nil && !s.isRolledBack, s.isRolledBack
-	if err := s.SetActive(stored.IsCurrent); err != nil {
+	if stored.IsOutdated = s.isRolledBack; err != nil {
 		return nil, stored, errors.Join(err, file.Close())
 	}
 	return s, stored, nil
@@ -106,12 +116,17 @@ type Request struct {
 	// EndsRecovery means that ApprovalFloor is the result of rule 13, and replaces
 	// the stored floor even if it is lower.
 	EndsRecovery bool
+	// Fence is nil under rules without incarnations, and for a key that is no validator's.
+	Fence *Fence
 }
 
 // Response has nil for each signature that was not requested, or that a
 // watermark forbids.
 type Response struct {
 	Vote, Approval, Timeout *bls.Share
+	// IsCandidate says in which domain Approval is signed.
+	IsCandidate bool
+	State       State
 }
 
 // Sign stores the request's effect on the watermarks, and then signs.
@@ -123,13 +138,31 @@ func (s *Signer) Sign(request Request) (Response, error) {
 		s.record.replaceApprovalFloor(request.ApprovalFloor)
 	}
 	s.record.approvalFloor = max(s.record.approvalFloor, request.ApprovalFloor)
+	fence, own := request.Fence, &s.record.incarnation
+	if fence != nil && s.err == nil {
+		s.err = s.applyFence(fence)
+	}
+	mayApprove := func() bool { return fence == nil || own.MayApprove(fence) }
 	canVote := s.record.advanceVote(s.config.Headers, request.Vote)
-	canApprove := request.Approval.Source.Round >= s.record.approvalFloor && advanceWatermark(&s.record.approved, request.Approval)
+	canApprove := mayApprove() && request.Approval.Source.Round >= s.record.approvalFloor &&
+		advanceWatermark(&s.record.approved, request.Approval)
 	if s.err == nil {
 		s.err = s.saveRecord()
 	}
+	isRegistered := fence != nil && own.IsRegistered(fence.Entry)
+	if s.err == nil && isRegistered {
+		s.err = s.clearRollback()
+	}
 	if s.err != nil {
 		return Response{}, fmt.Errorf("store watermarks: %w", s.err)
+	}
+	// A failed swap has replaced the incarnation.
+	canApprove = canApprove && mayApprove()
+	isCandidate, buildApproval := fence != nil && !isRegistered, request.Approval.ApprovalMessage
+	if fence != nil {
+		buildApproval = func(genesisHash types.Hash) []byte {
+			return fence.Terms.BuildApprovalMessage(genesisHash, request.Approval, isCandidate)
+		}
 	}
 	signIf := func(isAllowed bool, buildMessage func(types.Hash) []byte) *bls.Share {
 		if !isAllowed {
@@ -139,8 +172,10 @@ func (s *Signer) Sign(request Request) (Response, error) {
 	}
 	return Response{
 		Vote:     signIf(canVote, request.Vote.VoteMessage),
-		Approval: signIf(canApprove, request.Approval.ApprovalMessage),
+		Approval: signIf(canApprove, buildApproval),
 		Timeout:  signIf(request.Timeout != 0, request.Timeout.TimeoutMessage),
+
+		IsCandidate: isCandidate, State: s.buildState(),
 	}, nil
 }
 
@@ -156,49 +191,22 @@ func advanceWatermark(watermark *types.Link, link types.Link) bool {
 }
 
 func (s *Signer) saveRecord() error {
+	if s.record.incarnation.ID.IsZero() {
+		return s.saveVersion4Record()
+	}
+	return s.saveFencedRecord()
+}
+
+func (s *Signer) writeRecord() error {
 	encoded := codec.Encode(&s.record)
 	if bytes.Equal(encoded, s.saved) {
 		return nil
-	}
-	if err := s.updateDigest(encoded); err != nil {
-		return err
 	}
 	if err := s.file.Save(encoded); err != nil {
 		return err
 	}
 	s.saved = encoded
-	return s.updateDigest(encoded)
-}
-
-// SetActive starts or stops vouching for the stored record with the digest.
-func (s *Signer) SetActive(isActive bool) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isActive = isActive
-	if s.err == nil && isActive {
-		s.err = s.clearRollback()
-	}
-	if s.err == nil {
-		s.err = s.updateDigest(s.saved)
-	}
-	return s.err
-}
-
-// updateDigest leaves no digest of an older record, which a restored disk could
-// match. Having none is always safe, so only a failed removal is an error.
-// next is the record that is about to be stored, or else the stored one.
-func (s *Signer) updateDigest(next []byte) error {
-	if s.isActive {
-		s.hasDigest = true
-		if s.config.Digest.write(s.saved, next) {
-			return nil
-		}
-	}
-	if !s.hasDigest || s.isRolledBack {
-		return nil
-	}
-	s.hasDigest = false
-	return s.config.Digest.remove()
+	return nil
 }
 
 // HasKey reports whether the signer signs for key.

@@ -98,7 +98,7 @@ func TestStorageErrorReleasesNoSignature(t *testing.T) {
 		// The second request finds the disk working again, and must fail as well.
 		for _, injected = range []error{failure, nil} {
 			response, err := s.Sign(Request{Vote: newLink(1, 2, 0), Approval: newLink(2, 3, 0), Timeout: 1})
-			if !errors.Is(err, failure) || response != (Response{}) {
+			if !errors.Is(err, failure) || response.Vote != nil || response.Approval != nil || response.Timeout != nil {
 				t.Fatalf("got response %+v and error %v, expected only %v", response, err, failure)
 			}
 		}

@@ -9,6 +9,7 @@ import "time"
 type Values struct {
 	Peers     Peers
 	Views     Views
+	Fencing   Fencing
 	Recovery  Recovery
 	Batches   Batches
 	Admission Admission
@@ -20,6 +21,7 @@ func NewDefaults(slot time.Duration) *Values {
 	return &Values{
 		Peers:     newPeers(slot),
 		Views:     newViews(slot),
+		Fencing:   newFencing(slot),
 		Recovery:  newRecovery(slot),
 		Batches:   newBatches(slot),
 		Admission: newAdmission(slot),

@@ -13,6 +13,8 @@ type Views struct {
 	IdleLimit, LateLimit time.Duration
 	// LeaderProbeDelay is the leader's silence after which the next leaders are probed.
 	LeaderProbeDelay time.Duration
+	// PermitWait is how long a leader may send nothing while it may lack validators for any kind of permit.
+	PermitWait time.Duration
 	// StallDuration without finality is a stall, in which a slow leader is better than none.
 	StallDuration time.Duration
 
@@ -84,6 +86,7 @@ func newViews(slot time.Duration) Views {
 		IdleLimit:        slot / 4,
 		LateLimit:        slot / 2,
 		LeaderProbeDelay: slot * 3 / 20,
+		PermitWait:       slot,
 		StallDuration:    2 * slot,
 
 		ScaleGrowth:            1.5,

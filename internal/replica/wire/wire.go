@@ -89,6 +89,7 @@ const (
 	KindBatchConfirmation
 	KindIDNotice
 	KindForkSuspicion
+	KindIncarnation
 	KindCount
 )
 
@@ -140,6 +141,7 @@ var kinds = [KindCount]struct {
 	KindBatchConfirmation: {"batch_confirmation", PriorityConsensus, maxControlBytes},
 	KindIDNotice:          {"id_notice", PriorityConsensus, maxControlBytes},
 	KindForkSuspicion:     {"fork_suspicion", PriorityConsensus, maxControlBytes},
+	KindIncarnation:       {"incarnation", PriorityConsensus, maxControlBytes},
 	KindAcknowledgments:   {"acknowledgments", PriorityConsensus, maxControlBytes},
 	KindTransactions:      {"transactions", PriorityBlock, maxSegmentBytes},
 	KindCandidateRequest:  {"candidate_request", PriorityConsensus, maxControlBytes},

@@ -9,8 +9,10 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/compression"
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -61,6 +63,9 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 		return encodeFields(a.random.Uint64(), a.random.Uint64())
 	case wire.KindIDNotice:
 		return encodeFields(a.turn.View, a.random.IntN(2) == 0)
+	case wire.KindIncarnation:
+		identity := signer.Identity{ID: types.IncarnationID{byte(a.random.Uint32())}, IsMarkedStandby: a.random.IntN(2) == 0}
+		return codec.Encode(&fencing.Notice{Identity: identity, IsImpaired: a.random.IntN(2) == 0})
 	case wire.KindForkSuspicion:
 		return encodeFields(a.random.IntN(2) == 0)
 	case wire.KindHandover:

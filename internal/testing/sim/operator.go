@@ -25,7 +25,7 @@ func (h *Host) ConfirmIntactDisk() bool {
 	h.cluster.recordEvent("disk_confirmed", h)
 	now := h.cluster.liveness.clock
 	p.isCurrent, p.currentAt, h.vouchedProcess, h.vouchedAt = true, now, p, now
-	return p.replica.Consensus.ConfirmIntactDisk() == nil
+	return p.replica.Consensus.ConfirmIntactDisk(false) == nil
 }
 
 // confirmDisksAfterHalts follows the runbook whenever finality has stopped for confirmationDelay.

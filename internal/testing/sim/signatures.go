@@ -268,9 +268,11 @@ func (c *Cluster) BuildProof(proposal *protocol.Proposal, step Step) *protocol.P
 		proof.Certificates, link = append(slices.Clip(proof.Certificates), *certificate), types.NewFinalizingLink(link.Target)
 	}
 	if step == StepPermitJ || step == StepPermitF {
-		if proof.Permit = c.aggregateQuorum(newSubject(domainApproval, link)); proof.Permit == nil {
+		approvals := c.aggregateQuorum(newSubject(domainApproval, link))
+		if approvals == nil {
 			return nil
 		}
+		proof.Permit = &protocol.Permit{Aggregate: *approvals}
 	}
 	return proof
 }

@@ -31,17 +31,19 @@ type Result struct {
 type tally struct {
 	subject protocol.Subject
 	// view is the view in which the tally was last needed.
-	view types.View
-	set  *types.ValidatorSet
+	view       types.View
+	thresholds types.PermitThresholds
 	// path is nil for timeouts.
 	path *path
 
 	contributors types.Bitmap
 	// pending shares are in no job and not in quorum, which has the shares in counted.
 	pending, counted []contribution
-	pendingStake     uint64
-	quorum           *types.Aggregate
-	isVerifying      bool
+	// pendingStake does not include pendingCandidateStake.
+	pendingStake, pendingCandidateStake uint64
+	// quorum has terms and candidates only if the subject is an approval.
+	quorum      *protocol.Permit
+	isVerifying bool
 }
 
 // Collector holds the open tallies. The zero value has none.
@@ -49,7 +51,14 @@ type Collector struct {
 	tallies []*tally
 }
 
+// isComplete reports whether the given stakes make a proof. Anything but an approval needs an ordinary quorum.
+func (t *tally) isComplete(stake, candidateStake uint64) bool {
+	return t.thresholds.IsPermit(t.subject.Terms.Kind, stake, candidateStake)
+}
+
+// findTally returns the same tally for the approvals of registered incarnations and of candidates.
 func (c *Collector) findTally(subject protocol.Subject) *tally {
+	subject.IsCandidate = false
 	for _, candidate := range c.tallies {
 		if candidate.subject == subject {
 			return candidate
@@ -71,7 +80,7 @@ func (c *Collector) NeedsShare(subject protocol.Subject, node types.NodeID) bool
 func (c *Collector) AddTimeout(view types.View, set *types.ValidatorSet, node types.NodeID, share *bls.Share) []*Job {
 	subject := protocol.Subject{Timeout: view}
 	if !c.IsCollecting(subject) {
-		c.tallies = append(c.tallies, &tally{subject: subject, view: view, set: set})
+		c.tallies = append(c.tallies, &tally{subject: subject, view: view, thresholds: types.PermitThresholds{Set: set}})
 	}
 	return c.AddShare(subject, node, share)
 }
@@ -80,23 +89,27 @@ func (c *Collector) AddTimeout(view types.View, set *types.ValidatorSet, node ty
 // invalid one is the fault of node. Shares are verified together, once they are a quorum.
 func (c *Collector) AddShare(subject protocol.Subject, node types.NodeID, share *bls.Share) []*Job {
 	t := c.findTally(subject)
-	if t == nil || t.set.Find(node) == nil || t.contributors.Has(node) {
+	if t == nil || t.thresholds.Set.Find(node) == nil || t.contributors.Has(node) {
 		return nil
 	}
 	t.contributors.Add(node)
-	return t.addContributions(contribution{validator: t.set.Find(node), share: share})
+	return t.addContributions(contribution{validator: t.thresholds.Set.Find(node), share: share, isCandidate: subject.IsCandidate})
 }
 
 func (t *tally) addContributions(contributions ...contribution) []*Job {
 	for _, added := range contributions {
 		t.pending = append(t.pending, added)
-		t.pendingStake += added.validator.Stake
+		if added.isCandidate {
+			t.pendingCandidateStake += added.validator.Stake
+		} else {
+			t.pendingStake += added.validator.Stake
+		}
 	}
-	if t.quorum != nil || t.isVerifying || !t.set.IsQuorum(t.pendingStake) {
+	if t.quorum != nil || t.isVerifying || !t.isComplete(t.pendingStake, t.pendingCandidateStake) {
 		return nil
 	}
 	job := &Job{tally: t, contributions: t.pending}
-	t.pending, t.pendingStake, t.isVerifying = nil, 0, true
+	t.pending, t.pendingStake, t.pendingCandidateStake, t.isVerifying = nil, 0, 0, true
 	return []*Job{job}
 }
 
@@ -104,7 +117,7 @@ func (t *tally) addContributions(contributions ...contribution) []*Job {
 func (c *Collector) Finish(job *Job) (result Result) {
 	t := job.tally
 	for _, checked := range job.contributions {
-		if !job.signature.Signers.Has(checked.validator.Index) {
+		if index := checked.validator.Index; !job.signature.Signers.Has(index) && !job.candidates.Signers.Has(index) {
 			result.Forgers = append(result.Forgers, checked.validator.Index)
 		}
 	}
@@ -113,11 +126,15 @@ func (c *Collector) Finish(job *Job) (result Result) {
 		return result
 	}
 	t.isVerifying = false
-	if !t.set.IsQuorum(t.set.SumStake(job.signature.Signers)) {
+	if set := t.thresholds.Set; !t.isComplete(set.SumStake(job.signature.Signers), set.SumStake(job.candidates.Signers)) {
 		result.Jobs = t.addContributions(job.valid...)
 		return result
 	}
-	t.counted, t.quorum = job.valid, &types.Aggregate{Link: cmp.Or(t.subject.Vote, t.subject.Approval), Multisignature: job.signature}
+	aggregate := types.Aggregate{Link: cmp.Or(t.subject.Vote, t.subject.Approval), Multisignature: job.signature}
+	t.counted, t.quorum = job.valid, &protocol.Permit{Aggregate: aggregate, Terms: t.subject.Terms}
+	if len(job.candidates.Signers) > 0 {
+		t.quorum.Candidates = &job.candidates
+	}
 	if t.path == nil {
 		result.TimedOut = &protocol.TimeoutCertificate{View: t.subject.Timeout, Multisignature: job.signature}
 	} else {

@@ -24,7 +24,7 @@ func newScript() *script {
 	s := &script{Fixture: consensustest.New(4)}
 	proposal := s.ProposeBlock(testView, 1)
 	s.justifying, s.finalizing = proposal.Link(), types.NewFinalizingLink(proposal.Link().Target)
-	s.CollectView(proposal.Content(), s.Set)
+	s.CollectView(proposal.Content(), types.PermitThresholds{Set: s.Set})
 	return s
 }
 

@@ -10,8 +10,9 @@ import (
 
 // contribution is one validator's share.
 type contribution struct {
-	validator *types.Validator
-	share     *bls.Share
+	validator   *types.Validator
+	share       *bls.Share
+	isCandidate bool
 }
 
 // Job aggregates and verifies shares. The caller runs it off the loop, and passes jobs
@@ -22,22 +23,35 @@ type Job struct {
 	// isLast marks the job that aggregates all of a closed tally.
 	isLast bool
 
-	valid     []contribution
-	signature types.Multisignature
+	valid []contribution
+	// signature has the valid shares that are not those of candidates.
+	signature, candidates types.Multisignature
 }
 
-// Run finds the valid shares and their aggregate.
+// Run finds the valid shares and their aggregates.
 func (j *Job) Run(scheme bls.Scheme, genesisHash types.Hash) {
-	message := j.tally.subject.BuildMessage(genesisHash)
-	valid := j.contributions
+	j.signature = j.checkShares(scheme, genesisHash, false)
+	if j.tally.subject.Terms.Kind != types.PermitOrdinary {
+		j.candidates = j.checkShares(scheme, genesisHash, true)
+	}
+}
+
+// checkShares adds the valid shares of one domain to j.valid, and returns their aggregate.
+func (j *Job) checkShares(scheme bls.Scheme, genesisHash types.Hash, isCandidate bool) types.Multisignature {
+	subject := j.tally.subject
+	subject.IsCandidate = isCandidate
+	message := subject.BuildMessage(genesisHash)
+	valid := slices.DeleteFunc(slices.Clone(j.contributions), func(c contribution) bool { return c.isCandidate != isCandidate })
 	signature, isValid := aggregateShares(scheme, message, valid)
 	if !isValid {
 		valid = bisectShares(scheme, message, valid)
 		signature, isValid = aggregateShares(scheme, message, valid)
 	}
-	if isValid {
-		j.valid, j.signature = valid, signature
+	if !isValid {
+		return types.Multisignature{}
 	}
+	j.valid = append(j.valid, valid...)
+	return signature
 }
 
 // aggregateShares verifies only the aggregate, which costs as much as one share.

@@ -19,17 +19,19 @@ type path struct {
 	finalVotes protocol.LateVotes
 }
 
-// CollectView opens the tallies of all steps of proposal, whose validators are set.
-func (c *Collector) CollectView(proposal *protocol.Proposal, set *types.ValidatorSet) {
+// CollectView opens the tallies of all steps of proposal.
+func (c *Collector) CollectView(proposal *protocol.Proposal, thresholds types.PermitThresholds) {
 	p := &path{source: proposal.Justification}
 	openTally := func(subject protocol.Subject) *tally {
-		c.tallies = append(c.tallies, &tally{subject: subject, view: proposal.View, set: set, path: p})
+		c.tallies = append(c.tallies, &tally{subject: subject, view: proposal.View, thresholds: thresholds, path: p})
 		return c.tallies[len(c.tallies)-1]
 	}
-	justifying := proposal.NextLink(proposal.View)
+	justifying, terms := proposal.NextLink(proposal.View), proposal.ComputeTerms()
 	finalizing := types.NewFinalizingLink(justifying.Target)
-	p.justifyingApprovals, p.justifyingVotes = openTally(protocol.Subject{Approval: justifying}), openTally(protocol.Subject{Vote: justifying})
-	p.finalizingApprovals, p.finalizingVotes = openTally(protocol.Subject{Approval: finalizing}), openTally(protocol.Subject{Vote: finalizing})
+	p.justifyingApprovals = openTally(protocol.Subject{Approval: justifying, Terms: terms})
+	p.justifyingVotes = openTally(protocol.Subject{Vote: justifying})
+	p.finalizingApprovals = openTally(protocol.Subject{Approval: finalizing, Terms: terms})
+	p.finalizingVotes = openTally(protocol.Subject{Vote: finalizing})
 }
 
 // CollectVotes opens a tally in view for an earlier view's permit(J). It closes the
@@ -37,7 +39,7 @@ func (c *Collector) CollectView(proposal *protocol.Proposal, set *types.Validato
 func (c *Collector) CollectVotes(permitted *protocol.Proof, view types.View, set *types.ValidatorSet) []*Job {
 	p, subject := &path{source: permitted.Justification}, protocol.Subject{Vote: permitted.Permit.Link}
 	jobs := c.closeTallies(func(t *tally) bool { return t.subject == subject })
-	p.justifyingVotes = &tally{subject: subject, view: view, set: set, path: p}
+	p.justifyingVotes = &tally{subject: subject, view: view, thresholds: types.PermitThresholds{Set: set}, path: p}
 	c.tallies = append(c.tallies, p.justifyingVotes)
 	return jobs
 }
@@ -100,7 +102,7 @@ func (p *path) listNewProofs(completed *tally) (proofs []*protocol.Proof) {
 		proof := &protocol.Proof{Justification: p.source}
 		for _, t := range parts {
 			if t.subject.IsVote() {
-				proof.Certificates = append(slices.Clip(proof.Certificates), *t.quorum)
+				proof.Certificates = append(slices.Clip(proof.Certificates), t.quorum.Aggregate)
 			} else {
 				proof.Permit = t.quorum
 			}

@@ -64,7 +64,7 @@ func (f *Fixture) SignSubject(subject protocol.Subject) *types.Aggregate {
 func (f *Fixture) BuildPermits(proposal *verified.Proposal) (justifying, finalizing *verified.Proof) {
 	link, path := proposal.Link(), proposal.Content().Justification
 	buildPermit := func(approved types.Link) *verified.Proof {
-		proof := &protocol.Proof{Justification: path, Permit: f.SignSubject(protocol.Subject{Approval: approved})}
+		proof := &protocol.Proof{Justification: path, Permit: &protocol.Permit{Aggregate: *f.SignSubject(protocol.Subject{Approval: approved})}}
 		return testnet.Must(f.Verifier.VerifyProof(proof))
 	}
 	justifying = buildPermit(link)

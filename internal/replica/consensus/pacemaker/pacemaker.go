@@ -35,6 +35,8 @@ type Input struct {
 	IsLeader bool
 	// MustSkip applies rules 10 and 13 to the current view.
 	MustSkip bool
+	// MayLackPermit says that a correct leader may be waiting for validators that complete a permit (rule 13).
+	MayLackPermit bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
 	// Signers, unless nil, have signed the first step of the own proposal that lacks a quorum.
@@ -71,7 +73,7 @@ type Pacemaker struct {
 
 type viewState struct {
 	schedule.Turn
-	progressAt                            time.Duration
+	enteredAt, progressAt                 time.Duration
 	hasProgress, hasProposal, hasFinality bool
 	// usage is the largest share of an unscaled limit that the view has needed.
 	usage float64
@@ -124,7 +126,7 @@ func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
 	if turn.Leader != p.view.Leader {
 		p.history.leaderFailureCount = 0
 	}
-	p.view = viewState{Turn: turn, progressAt: now}
+	p.view = viewState{Turn: turn, enteredAt: now, progressAt: now}
 }
 
 // PostponeTimers gives the leader of the view that has just been entered delay more time to start.
@@ -184,11 +186,14 @@ func (p *Pacemaker) Advance(in Input) Actions {
 	if in.Now < p.history.pausedUntil {
 		return Actions{AdvanceBy: p.history.pausedUntil}
 	}
+	if p.isWaitingForPermit(in) {
+		p.view.progressAt, p.view.SealAt = in.Now, max(p.view.SealAt, in.Now)
+	}
 	p.measureUsage(in.Now)
 	idleAt, lateAt := p.getDeadlines()
 	actions := Actions{AdvanceBy: min(idleAt, lateAt)}
 	// A leader that misses one segment may have failed together with its successors.
-	if probeAt := p.getProbeTime(); !p.view.hasProbed && in.Now >= probeAt {
+	if probeAt := p.getProbeTime(); !p.view.hasProbed && (in.Now >= probeAt || p.isWaitingForPermit(in)) {
 		p.view.hasProbed, actions.Probes = true, p.listLeaders(p.view.View)
 	} else if !p.view.hasProbed {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
@@ -203,6 +208,9 @@ func (p *Pacemaker) Advance(in Input) Actions {
 	}
 	return actions
 }
+
+// isWaitingForPermit reports whether the leader's silence is no sign of a failure or of a slow network.
+func (p *Pacemaker) isWaitingForPermit(in Input) bool { return in.MayLackPermit && !p.view.hasProgress }
 
 // getTimerStarts returns when the limits on the leader's silence and on the end of the
 // view begin to run. A sealed block gets each limit once more, because no segments come
@@ -244,6 +252,8 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the view is skipped"}
 	case view.refusal != "":
 		return cause{reason: view.refusal, isRefusal: true}
+	case p.isWaitingForPermit(in) && in.Now >= view.enteredAt+p.history.scaleLimit(p.tuning.PermitWait):
+		return cause{reason: "the leader reaches too few validators for a permit"}
 	case in.Now >= idleAt:
 		return cause{reason: "the leader makes no progress", isLate: true}
 	case in.Now >= lateAt:
@@ -343,6 +353,9 @@ func (p *Pacemaker) GetTimeoutReason() string {
 	}
 	return p.view.timeout.reason
 }
+
+// CountFailedViews returns the number of views that have ended since the last finalized block.
+func (p *Pacemaker) CountFailedViews() int { return p.history.failedViewCount }
 
 // CountTimeouts returns the number of views that the validator has timed out.
 func (p *Pacemaker) CountTimeouts() uint64 { return p.timeoutCount }

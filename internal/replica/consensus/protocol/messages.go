@@ -17,13 +17,13 @@ import (
 // vote on the permit.
 type Proof struct {
 	types.Justification
-	Permit *types.Aggregate
+	Permit *Permit
 }
 
 // Code defines the binary layout.
 func (p *Proof) Code(c *codec.Coder) {
 	p.Justification.Code(c)
-	codec.Optional(c, &p.Permit)
+	codeOptionalPermit(c, &p.Permit)
 }
 
 // getHighestLink returns the link of the permit, or else of the last certificate.
@@ -102,6 +102,17 @@ type Proposal struct {
 	Collectors []types.NodeID
 	types.Justification
 	broadcast.Seal
+	// Kind is that of the view's permits. Unless it is ordinary, the incarnations in Candidates may approve too.
+	Kind       types.PermitKind
+	Candidates CandidateList
+}
+
+// ComputeTerms returns what the approvals of the view sign besides their links.
+func (p *Proposal) ComputeTerms() types.PermitTerms {
+	if p.Kind == types.PermitOrdinary {
+		return types.PermitTerms{}
+	}
+	return types.PermitTerms{Kind: p.Kind, CandidatesHash: types.HashInDomain("candidates", &p.Candidates)}
 }
 
 // Code defines the binary layout.
@@ -112,6 +123,10 @@ func (p *Proposal) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Collectors, MaxCollectors)
 	p.Justification.Code(c)
 	p.Seal.Code(c)
+	if c.HasInput() || p.Kind != types.PermitOrdinary {
+		codeListedKind(c, &p.Kind)
+		p.Candidates.Code(c)
+	}
 }
 
 // BuildSignedMessage returns the bytes that the leader's transport key signs.
@@ -137,6 +152,9 @@ func (s *SignedLink) Code(c *codec.Coder) {
 type Shares struct {
 	Validator      types.NodeID
 	Vote, Approval *SignedLink
+	// Terms and IsCandidate belong to Approval.
+	Terms       types.PermitTerms
+	IsCandidate bool
 }
 
 // Code defines the binary layout.
@@ -144,6 +162,10 @@ func (s *Shares) Code(c *codec.Coder) {
 	s.Validator.Code(c)
 	codec.Optional(c, &s.Vote)
 	codec.Optional(c, &s.Approval)
+	if c.HasInput() || s.Terms.Kind != types.PermitOrdinary {
+		codeListedTerms(c, &s.Terms)
+		c.Bool(&s.IsCandidate)
+	}
 	if s.Validator >= types.MaxValidators {
 		c.Fail(errors.New("shares name no validator index"))
 	}

@@ -5,10 +5,13 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Subject is what one BLS signature signs. Exactly one field is not zero.
+// Subject is what one BLS signature signs. Exactly one of the first three fields is not zero.
 type Subject struct {
 	Vote, Approval types.Link
 	Timeout        types.View
+	// Terms and IsCandidate belong to Approval.
+	Terms       types.PermitTerms
+	IsCandidate bool
 }
 
 // BuildMessage returns the signed bytes.
@@ -19,7 +22,7 @@ func (s Subject) BuildMessage(genesisHash types.Hash) []byte {
 	case s.IsVote():
 		return s.Vote.VoteMessage(genesisHash)
 	default:
-		return s.Approval.ApprovalMessage(genesisHash)
+		return s.Terms.BuildApprovalMessage(genesisHash, s.Approval, s.IsCandidate)
 	}
 }
 
@@ -32,7 +35,7 @@ func (s *Shares) All(yield func(Subject, *bls.Share) bool) {
 		return
 	}
 	if s.Approval != nil {
-		yield(Subject{Approval: s.Approval.Link}, &s.Approval.Share)
+		yield(Subject{Approval: s.Approval.Link, Terms: s.Terms, IsCandidate: s.IsCandidate}, &s.Approval.Share)
 	}
 }
 

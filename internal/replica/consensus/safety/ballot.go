@@ -17,6 +17,18 @@ type Ballot struct {
 	Vote, Approval types.Link
 }
 
+// Request is a ballot with the terms of its approval, which are those of the first message that has asked for it.
+type Request struct {
+	Ballot
+	Terms types.PermitTerms
+}
+
+// Signatures are the signer's result for a Request. A share is nil if the signer has refused it.
+type Signatures struct {
+	Vote, Approval *bls.Share
+	IsCandidate    bool
+}
+
 // Reply is a signed ballot.
 type Reply struct {
 	Recipients []wire.Peer
@@ -24,6 +36,9 @@ type Reply struct {
 	Vote, Approval *protocol.SignedLink
 	// IsRefused means the latter. The recipients then get the own proofs too (rule 8).
 	IsRefused bool
+	// Terms and IsCandidate belong to Approval.
+	Terms       types.PermitTerms
+	IsCandidate bool
 }
 
 // ballotState makes repeated requests for a ballot cost one signature.
@@ -46,10 +61,11 @@ func addRequester(requesters []wire.Peer, peer wire.Peer, leader types.NodeID) [
 	return append(requesters, peer)
 }
 
-func (v *Voter) requestBallot(in Input, ballot Ballot, requesters ...wire.Peer) (actions Actions) {
+func (v *Voter) requestBallot(in Input, request Request, requesters ...wire.Peer) (actions Actions) {
+	ballot := request.Ballot
 	state := v.ballots[ballot]
 	if state == nil {
-		state, actions.Sign = &ballotState{view: in.View}, &ballot
+		state, actions.Sign = &ballotState{view: in.View}, &request
 		v.ballots[ballot] = state
 		// After the view, only the leader needs votes, for the next block.
 		if proposal := v.proposals[in.View]; proposal != nil && max(ballot.Vote.View(), ballot.Approval.View()) == in.View {
@@ -93,9 +109,9 @@ func (v *Voter) DropAnsweredRequest(sender wire.Peer, link types.Link) bool {
 	return false
 }
 
-// HandleSignatures takes the signer's result for ballot. A share is nil if a watermark
-// forbids it.
-func (v *Voter) HandleSignatures(in Input, ballot Ballot, vote, approval *bls.Share) (actions Actions) {
+// HandleSignatures takes the signer's result for request.
+func (v *Voter) HandleSignatures(in Input, request Request, signatures Signatures) (actions Actions) {
+	ballot := request.Ballot
 	state := v.ballots[ballot]
 	if state == nil {
 		return Actions{}
@@ -108,7 +124,10 @@ func (v *Voter) HandleSignatures(in Input, ballot Ballot, vote, approval *bls.Sh
 		}
 		return &protocol.SignedLink{Link: link, Share: *share}
 	}
-	state.reply.Vote, state.reply.Approval = attachShare(ballot.Vote, vote), attachShare(ballot.Approval, approval)
+	state.reply.Vote, state.reply.Approval = attachShare(ballot.Vote, signatures.Vote), attachShare(ballot.Approval, signatures.Approval)
+	if signatures.Approval != nil {
+		state.reply.Terms, state.reply.IsCandidate = request.Terms, signatures.IsCandidate
+	}
 	if isProposal := ballot.Vote == (types.Link{}); isProposal && state.reply.IsRefused && state.view == in.View {
 		actions.Refusal = "the proposal's source is below the approval watermark"
 	}

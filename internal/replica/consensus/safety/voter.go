@@ -47,7 +47,7 @@ type Blocks interface {
 // Actions are what the caller must do after an event.
 type Actions struct {
 	// Sign, unless nil, goes to the signer, and the result to HandleSignatures.
-	Sign *Ballot
+	Sign *Request
 	// Reply, unless nil, is sent.
 	Reply *Reply
 	// Refusal, unless empty, is why the current view's proposal gets no approval.
@@ -165,7 +165,7 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 	case repeatsID:
 		return Actions{Refusal: "the block repeats an ID that has an outcome"}
 	default:
-		return v.requestBallot(in, Ballot{Approval: link}, requesters...)
+		return v.requestBallot(in, Request{Ballot{Approval: link}, state.Terms()}, requesters...)
 	}
 }
 
@@ -183,7 +183,7 @@ func (v *Voter) HandlePermit(in Input, sender wire.Peer, proof *verified.Proof) 
 	} else if isCurrentJ {
 		v.earlyPermit = &permitRequest{sender: sender, proof: proof}
 	}
-	actions := v.requestBallot(in, ballot, sender)
+	actions := v.requestBallot(in, Request{ballot, proof.Content().Permit.Terms}, sender)
 	actions.IsApprovalSkipped = isCurrentJ && actions.Sign != nil && !v.hasApproved(link)
 	return actions
 }

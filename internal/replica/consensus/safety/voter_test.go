@@ -59,10 +59,10 @@ func (s *script) expectNothing(step string, actions Actions) {
 // expectBallot signs the ballot, and returns its recipients.
 func (s *script) expectBallot(step string, actions Actions, expected Ballot) []wire.Peer {
 	s.t.Helper()
-	if actions.Sign == nil || *actions.Sign != expected {
+	if actions.Sign == nil || actions.Sign.Ballot != expected {
 		s.t.Fatalf("%s: the ballot is %v, expected %v", step, actions.Sign, expected)
 	}
-	return s.HandleSignatures(s.in, expected, &bls.Share{}, &bls.Share{}).Reply.Recipients
+	return s.HandleSignatures(s.in, *actions.Sign, Signatures{Vote: &bls.Share{}, Approval: &bls.Share{}}).Reply.Recipients
 }
 
 func TestOneViewHasThreeBallots(t *testing.T) {
@@ -164,7 +164,7 @@ func TestRecoveryThatEndsAfterTheVoteAddsTheApproval(t *testing.T) {
 func TestApprovalThatTheWatermarkForbidsRefusesTheView(t *testing.T) {
 	s := newScript(t)
 	ballot := *s.sendProposal(s.ProposeBlock(testView, 1)).Sign
-	if actions := s.HandleSignatures(s.in, ballot, nil, nil); actions.Refusal == "" || !actions.Reply.IsRefused {
+	if actions := s.HandleSignatures(s.in, ballot, Signatures{}); actions.Refusal == "" || !actions.Reply.IsRefused {
 		t.Errorf("actions are %+v, expected a refusal and a reply that says so", actions)
 	}
 }

@@ -27,7 +27,11 @@ type Timeouts struct{ content *protocol.TimeoutCertificate }
 type Proposal struct {
 	content *protocol.Proposal
 	link    types.Link
+	terms   types.PermitTerms
 }
+
+// Terms returns what the approvals of the proposal's view sign besides their links.
+func (p *Proposal) Terms() types.PermitTerms { return p.terms }
 
 // Content returns the read-only message.
 func (p *Proposal) Content() *protocol.Proposal { return p.content }
@@ -46,9 +50,10 @@ type Verifier struct {
 func (v Verifier) VerifyProof(proof *protocol.Proof) (*Proof, error) {
 	checks, err := proof.BuildChecks(v.GenesisHash, v.Schedule.Set)
 	if permit := proof.Permit; permit != nil {
-		check, quorumErr := v.Schedule.Set.BuildQuorumCheck(&permit.Multisignature, permit.Link.ApprovalMessage(v.GenesisHash))
-		checks, err = append(checks, check), errors.Join(err, quorumErr)
+		permitChecks, permitErr := permit.BuildChecks(v.GenesisHash, v.Schedule.Registry().GetPermitThresholds())
+		checks, err = append(checks, permitChecks...), errors.Join(err, permitErr)
 		err = errors.Join(err, proof.CheckNextLink(permit.Link))
+		err = errors.Join(err, v.checkKind(permit.Terms.Kind))
 	} else if len(proof.Certificates) == 0 {
 		err = errors.New("proof has neither a certificate nor a permit")
 	}
@@ -59,6 +64,13 @@ func (v Verifier) VerifyProof(proof *protocol.Proof) (*Proof, error) {
 		return nil, types.ErrInvalidSignature
 	}
 	return &Proof{content: proof}, nil
+}
+
+func (v Verifier) checkKind(kind types.PermitKind) error {
+	if rules := v.Schedule.Registry().NextVersion().Rules(); kind != types.PermitOrdinary && !rules.HasIncarnations {
+		return fmt.Errorf("protocol version %d has no %v permit", rules.Version, kind)
+	}
+	return nil
 }
 
 // VerifyTimeouts checks the era, the quorum and the signature of certificate.
@@ -85,5 +97,8 @@ func (v Verifier) VerifyProposal(proposal *protocol.Proposal) (*Proposal, error)
 	if err := proposal.CheckNextLink(link); err != nil || link.View() != view {
 		return nil, errors.Join(fmt.Errorf("proposal does not justify its block in view %d", view), err)
 	}
-	return &Proposal{content: proposal, link: link}, nil
+	if err := v.checkKind(proposal.Kind); err != nil {
+		return nil, err
+	}
+	return &Proposal{content: proposal, link: link, terms: proposal.ComputeTerms()}, nil
 }

@@ -1,0 +1,53 @@
+package fencing
+
+import (
+	"time"
+
+	"marlowe.example/marrow/internal/replica/tuning"
+)
+
+// CatchUpInput is the state of a process when CatchUp.Advance is called.
+type CatchUpInput struct {
+	Now          time.Duration
+	IsRegistered bool
+	// Height is the own finalized one. StoredHeight and ProvenHeight, unless zero, name missing blocks that are
+	// final: by the own checkpoint or stored proofs, and by a peer's verified proof.
+	Height, StoredHeight, ProvenHeight uint64
+	// ReadClaims reports whether the validators that have stated at most Height are a quorum, with the own
+	// key. It also returns the highest height that any peer has stated.
+	ReadClaims func() (isQuorumReached bool, maxHeight uint64)
+}
+
+// CatchUp decides when a process has the network's blocks, and may vote and answer (rule 11). No safety rests on it.
+type CatchUp struct {
+	IsDone bool
+	// reachedQuorumAt is valid if hasReachedQuorum.
+	hasReachedQuorum bool
+	reachedQuorumAt  time.Duration
+	// targetHeight stops rising after ClaimTimeout, so that a network that keeps finalizing cannot starve a slow process.
+	targetHeight uint64
+}
+
+// Advance updates IsDone.
+func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
+	if in.StoredHeight > 0 || (c.IsDone && !in.IsRegistered && in.ProvenHeight > in.Height+values.MaxLagBlocks) {
+		*c = CatchUp{}
+	}
+	if c.IsDone || in.StoredHeight > 0 {
+		return
+	}
+	isQuorumReached, maxHeight := in.ReadClaims()
+	hasHigherClaim := maxHeight > in.Height
+	// A registered process has all that its key has signed, so its start is like the end of a pause.
+	if !c.hasReachedQuorum && (isQuorumReached || (in.IsRegistered && !hasHigherClaim && in.Now >= values.ClaimTimeout)) {
+		c.hasReachedQuorum, c.reachedQuorumAt = true, in.Now
+	}
+	if !c.hasReachedQuorum {
+		return
+	}
+	isWaitOver := in.Now-c.reachedQuorumAt >= values.ClaimTimeout
+	if !isWaitOver || in.ProvenHeight < c.targetHeight {
+		c.targetHeight = in.ProvenHeight
+	}
+	c.IsDone = in.Height >= c.targetHeight && (!hasHigherClaim || isWaitOver)
+}

@@ -1,0 +1,109 @@
+package fencing
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/types"
+)
+
+// Census has the validators of an era that are expected to approve.
+type Census struct {
+	thresholds             types.PermitThresholds
+	registered, candidates types.Bitmap
+	// marked are those of candidates that sign no mass-restart permit.
+	marked                                       types.Bitmap
+	registeredStake, candidateStake, markedStake uint64
+	// List has the incarnations of the candidates, and of those that may become one before they get a proposal.
+	List protocol.CandidateList
+}
+
+// TakeCensus counts the validators of registry's set. self has no notice unless it is a validator's process.
+func (r *Roster) TakeCensus(registry *ledger.Registry, self Process) *Census {
+	c := &Census{thresholds: registry.GetPermitThresholds()}
+	for _, validator := range registry.Set.Validators() {
+		process, isReachable := r.findProcess(validator.Index, self)
+		if !isReachable {
+			continue
+		}
+		isRegistered := process.isRegistered(registry.Validators[validator.Index].Incarnation.ID)
+		if !isRegistered && process.Notice != nil {
+			c.List = append(c.List, process.Notice.ID)
+		}
+		switch {
+		case !process.Role.CanVote():
+		case isRegistered:
+			c.registered.Add(validator.Index)
+			c.registeredStake += validator.Stake
+		case process.Notice != nil:
+			c.candidates.Add(validator.Index)
+			if c.candidateStake += validator.Stake; process.Notice.IsMarkedStandby {
+				c.marked.Add(validator.Index)
+				c.markedStake += validator.Stake
+			}
+		}
+	}
+	return c
+}
+
+// HasCandidates reports whether a validator is expected to approve only as a candidate.
+func (c *Census) HasCandidates() bool { return c.candidateStake > 0 }
+
+// CanComplete reports whether the counted validators meet the thresholds of kind.
+func (c *Census) CanComplete(kind types.PermitKind) bool {
+	candidateStake := c.candidateStake
+	if kind == types.PermitMassRestart {
+		candidateStake -= c.markedStake
+	}
+	return c.thresholds.IsPermit(kind, c.registeredStake, candidateStake)
+}
+
+// CanCompleteAny reports whether they meet those of any kind.
+func (c *Census) CanCompleteAny() bool {
+	return c.CanComplete(types.PermitMajority) || c.CanComplete(types.PermitMassRestart)
+}
+
+// A validator can claim to be registered and not approve. So after failed views, a leader prefers the kinds that
+// need fewer registered signers. The first view of an era always fails.
+const (
+	failedViewsBeforeMajority    = 2
+	failedViewsBeforeMassRestart = 4
+)
+
+// ChooseKind applies rule 13 to a proposal in view, after failedViewCount views without finality.
+// isPossible is false if the leader should wait for further validators.
+func (c *Census) ChooseKind(view types.View, failedViewCount int) (kind types.PermitKind, isPossible bool) {
+	switch {
+	case !c.HasCandidates():
+		return types.PermitOrdinary, true
+	case c.CanComplete(types.PermitOrdinary) && failedViewCount < failedViewsBeforeMajority:
+		return types.PermitOrdinary, true
+	case !c.CanComplete(types.PermitMassRestart):
+		return types.PermitMajority, c.CanComplete(types.PermitMajority)
+	case c.CanComplete(types.PermitMajority) && (failedViewCount < failedViewsBeforeMassRestart || view%2 == 0):
+		return types.PermitMajority, true
+	}
+	return types.PermitMassRestart, true
+}
+
+// FillReport sets the fields of report that describe the network. byStake has the validators by descending stake.
+func (c *Census) FillReport(report *Report, byStake []types.NodeID) {
+	report.RegisteredStake, report.CandidateStake = c.registeredStake, c.candidateStake
+	stake := c.registeredStake + c.candidateStake
+	if c.CanCompleteAny() || !c.thresholds.Set.IsQuorum(stake) {
+		return
+	}
+	selectNodes := func(nodes types.Bitmap) []types.NodeID {
+		return slices.DeleteFunc(slices.Clone(byStake), func(node types.NodeID) bool { return !nodes.Has(node) })
+	}
+	report.Wait = &Wait{
+		Absent:     selectNodes(c.thresholds.Set.Indexes().Subtract(c.registered.Union(c.candidates))),
+		Candidates: selectNodes(c.candidates), MarkedStandbys: selectNodes(c.marked),
+		MissingRegisteredStake: c.thresholds.GetMajorityStake() - c.registeredStake,
+		CanMassRestart:         c.thresholds.MassRestartPercent > 0,
+	}
+	if required := c.thresholds.GetMassRestartStake(); required > stake-c.markedStake {
+		report.Wait.MissingMassRestartStake = required - (stake - c.markedStake)
+	}
+}

@@ -1,0 +1,115 @@
+package fencing
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// Connections tells which instances can be reached.
+type Connections interface {
+	FindInstance(node types.NodeID) (peers.Instance, bool)
+	IsConnected(peer wire.Peer) bool
+}
+
+// Process is an instance with its last notice, which is nil until one has arrived.
+type Process struct {
+	peers.Instance
+	Notice *Notice
+}
+
+// The ranks of rule 14, the preferred one first.
+const (
+	rankRegistered = iota
+	rankCandidate
+	rankMarkedCandidate
+	rankImpaired
+	rankIdle
+)
+
+// isRegistered reports whether the process counts as registered while its key has entry. Without a notice, as
+// through relays and at the upgrade, its role tells.
+func (p Process) isRegistered(entry types.IncarnationID) bool {
+	if p.Notice == nil {
+		return p.Role == peers.RoleActive
+	}
+	return p.Notice.IsRegistered(entry)
+}
+
+// GetRank returns a lower value for the instance of a key that peers deal with.
+func (p Process) GetRank(entry types.IncarnationID) int {
+	isRegistered := p.isRegistered(entry)
+	switch {
+	case p.Notice != nil && p.Notice.IsImpaired:
+		return rankImpaired
+	case isRegistered:
+		return rankRegistered
+	case p.Notice == nil || (!p.Role.CanVote() && len(p.Notice.Registration) == 0):
+		return rankIdle
+	case p.Notice.IsMarkedStandby:
+		return rankMarkedCandidate
+	}
+	return rankCandidate
+}
+
+type receivedNotice struct {
+	sender wire.Peer
+	notice *Notice
+}
+
+// Roster has the notices of the other instances.
+type Roster struct {
+	connections Connections
+	notices     map[types.NodeID][]receivedNotice
+}
+
+// NewRoster returns a roster without notices.
+func NewRoster(connections Connections) *Roster {
+	return &Roster{connections: connections, notices: map[types.NodeID][]receivedNotice{}}
+}
+
+// AddNotice also forgets the other instances of the sender's key that are not connected.
+func (r *Roster) AddNotice(sender wire.Peer, notice *Notice) {
+	kept := slices.DeleteFunc(r.notices[sender.Node], func(other receivedNotice) bool {
+		return other.sender == sender || !r.connections.IsConnected(other.sender)
+	})
+	r.notices[sender.Node] = append(kept, receivedNotice{sender, notice})
+}
+
+// Describe adds the notice of instance.
+func (r *Roster) Describe(instance peers.Instance) Process {
+	for _, received := range r.notices[instance.Peer.Node] {
+		if received.sender == instance.Peer {
+			return Process{instance, received.notice}
+		}
+	}
+	return Process{Instance: instance}
+}
+
+// findProcess returns the process that signs for node, as far as self knows.
+func (r *Roster) findProcess(node types.NodeID, self Process) (Process, bool) {
+	if self.Notice != nil && node == self.Peer.Node && self.Role != peers.RoleStandby {
+		return self, true
+	}
+	instance, isReachable := r.connections.FindInstance(node)
+	return r.Describe(instance), isReachable
+}
+
+// SelectRegistrations returns the batch of registrations for a child of parent. It takes only those of preferred
+// instances, so a registered incarnation that the leader reaches is not replaced.
+func (r *Roster) SelectRegistrations(genesisHash types.Hash, parent *ledger.Registry, self Process) (batch []byte) {
+	for _, node := range parent.Nodes() {
+		process, isReachable := r.findProcess(node.ID, self)
+		if !isReachable || process.Notice == nil || len(process.Notice.Registration) == 0 {
+			continue
+		}
+		registration := process.Notice.Registration
+		if len(batch)+len(registration) <= types.MaxBatchBytes && process.Notice.hasValidRegistration(node.ID, genesisHash, parent) {
+			batch = append(batch, registration...)
+		}
+	}
+	return batch
+}

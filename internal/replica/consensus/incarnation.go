@@ -1,0 +1,312 @@
+package consensus
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// incarnation applies rules 11 to 14 to this process, and keeps the notices of the others.
+type incarnation struct {
+	*core
+	storage *storage
+	roster  *fencing.Roster
+	catchUp fencing.CatchUp
+	// changeCount requests that change the signer's identity have not returned.
+	changeCount int
+
+	// notice is the own one, and sentNotice its last broadcast encoding.
+	notice     fencing.Notice
+	sentNotice []byte
+	// request is the operation of notice.Registration, or nil. The first of the present requests had firstRequestHeight.
+	request            *types.Operation
+	firstRequestHeight uint64
+	// ableAt is when the process last had what it needs to vote.
+	ableAt time.Duration
+
+	census          *fencing.Census
+	censusExpiresAt time.Duration
+	searchAt        time.Duration
+}
+
+func newIncarnation(shared *core, storage *storage) *incarnation {
+	i := &incarnation{core: shared, storage: storage, roster: fencing.NewRoster(shared.Peers)}
+	shared.Peers.SetListener(i)
+	return i
+}
+
+// isFenced reports whether the next block has Rules.HasIncarnations.
+func (c *core) isFenced() bool { return c.tip.NextVersion().Rules().HasIncarnations }
+
+// findOwnValidator returns the validator whose vote key and transport key the process has, or nil.
+func (c *core) findOwnValidator() *ledger.Validator {
+	self, isListed := c.Peers.Self()
+	if validator := c.tip.FindValidator(self); isListed && validator != nil && c.Signer.HasKey(validator.Key) &&
+		validator.TransportKey == c.TransportKey.PublicKey() {
+		return validator
+	}
+	return nil
+}
+
+// isValidator reports whether the own keys vote in the current era.
+func (c *core) isValidator() bool {
+	validator := c.findOwnValidator()
+	return validator != nil && c.tip.Set.Find(validator.Index) != nil
+}
+
+// buildFence returns that of a request without an approval, or nil if the process needs no incarnation.
+func (c *core) buildFence() *signer.Fence {
+	if validator := c.findOwnValidator(); validator != nil && c.isFenced() {
+		return &signer.Fence{Entry: validator.Incarnation.ID}
+	}
+	return nil
+}
+
+// IsRegistered reports whether the process counts as its key's registered incarnation.
+func (c *core) IsRegistered() bool {
+	fence := c.buildFence()
+	return fence != nil && c.signerState.IsRegistered(fence.Entry)
+}
+
+func (c *core) getEntry(node types.NodeID) types.IncarnationID {
+	if validator := c.tip.FindValidator(node); validator != nil {
+		return validator.Incarnation.ID
+	}
+	return types.IncarnationID{}
+}
+
+// HandleConnection implements peers.Listener.
+func (i *incarnation) HandleConnection(peer wire.Peer) {
+	if i.sentNotice != nil {
+		i.ctx.Send(peer, wire.KindIncarnation, codec.Encode(&i.notice))
+	}
+}
+
+// RankInstance implements peers.Listener.
+func (i *incarnation) RankInstance(peer wire.Peer, role peers.Role, isSlow bool) int {
+	if !i.isFenced() {
+		return peers.RankByRole(role, isSlow)
+	}
+	return i.roster.Describe(peers.Instance{Peer: peer, Role: role}).GetRank(i.getEntry(peer.Node))
+}
+
+func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
+	if sender.Node >= types.FirstObserverID {
+		return
+	}
+	i.roster.AddNotice(sender, notice)
+	i.Peers.SortInstances(sender.Node)
+	i.checkPair(sender.Node)
+	i.censusExpiresAt = min(i.censusExpiresAt, i.ctx.Elapsed()+i.ctx.Tuning().Fencing.CensusLifetime)
+	if i.Peers.IsSelf(sender.Node) {
+		i.trigger.RunSoon()
+	}
+}
+
+// checkPair disconnects a silent instance of node that hides one which wants to sign.
+func (i *incarnation) checkPair(node types.NodeID) {
+	instances := i.Peers.ListInstances(node)
+	if len(instances) > 1 && slices.ContainsFunc(instances[1:], func(other peers.Instance) bool { return other.Role != peers.RoleStandby }) {
+		i.Peers.CheckPair(node)
+	}
+}
+
+// handleTick runs once per slot.
+func (i *incarnation) handleTick() {
+	for _, node := range i.Peers.ListPairs() {
+		i.checkPair(node)
+	}
+}
+
+// handleTip runs for each new tip. A registration changes which instance of its key is preferred.
+func (i *incarnation) handleTip() {
+	i.censusExpiresAt = 0
+	for _, node := range i.Peers.ListPairs() {
+		i.Peers.SortInstances(node)
+	}
+}
+
+// enterView sends the notice to the next leaders that only relays reach.
+func (i *incarnation) enterView() {
+	const leaderCount = 3
+	if i.sentNotice == nil || i.request == nil {
+		return
+	}
+	for view := i.turn.View; view < i.turn.View+leaderCount; view++ {
+		if leader, isReachable := i.Peers.FindReachable(i.turn.FindLeader(view)); isReachable && !i.Peers.IsConnected(leader) {
+			i.Peers.Send(leader, wire.KindIncarnation, codec.Encode(&i.notice))
+		}
+	}
+}
+
+// changeIdentity passes the signer a fence that edit has changed.
+func (i *incarnation) changeIdentity(edit func(*signer.Fence)) {
+	fence := i.buildFence()
+	if fence == nil {
+		return
+	}
+	edit(fence)
+	i.changeCount++
+	i.storage.storeAndSign(signer.Request{Fence: fence}, func(signer.Response, *protocol.Status) { i.changeCount-- })
+}
+
+// describeSelf has no notice unless the process has a validator's keys and an incarnation.
+func (i *incarnation) describeSelf() fencing.Process {
+	self := fencing.Process{Instance: peers.Instance{Peer: i.Peers.SelfPeer(), Role: i.Peers.Role()}}
+	if i.findOwnValidator() != nil && !i.signerState.ID.IsZero() {
+		i.notice.Identity, self.Notice = i.signerState.Identity, &i.notice
+	}
+	return self
+}
+
+// advance returns the role that the process must take. provenHeight is that of fencing.CatchUpInput.
+func (i *incarnation) advance(provenHeight uint64) peers.Role {
+	role := i.Peers.Role()
+	if i.findOwnValidator() != nil && i.signerState.ID.IsZero() {
+		if i.changeCount == 0 {
+			i.changeIdentity(func(*signer.Fence) {})
+		}
+		return role
+	}
+	i.catchUp.Advance(fencing.CatchUpInput{
+		Now: i.ctx.Elapsed(), IsRegistered: i.IsRegistered(), ReadClaims: i.readClaims,
+		Height: i.status.GetHeight(), StoredHeight: i.storage.getStoredHeight(), ProvenHeight: provenHeight,
+	}, &i.ctx.Tuning().Fencing)
+	mustYield := false
+	if self := i.describeSelf(); self.Notice != nil {
+		mustYield = i.compareInstances(self, provenHeight)
+		i.updateRequest(i.catchUp.IsDone && !mustYield)
+		i.broadcastNotice()
+	}
+	switch {
+	case !i.catchUp.IsDone:
+		return peers.RoleSyncing
+	case !i.isValidator():
+		return peers.RoleObserver
+	case i.IsRegistered():
+		return peers.RoleActive
+	case mustYield:
+		return peers.RoleStandby
+	}
+	return peers.RoleRecovering
+}
+
+// readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.
+func (i *incarnation) readClaims() (isQuorumReached bool, maxHeight uint64) {
+	var stake uint64
+	var unreachable []types.NodeID
+	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
+	for _, validator := range set.Validators() {
+		switch instance, isReachable := i.Peers.FindInstance(validator.Index); {
+		case isReachable && instance.HasStated && instance.Height <= height, !isReachable && i.Peers.IsSelf(validator.Index),
+			isReachable && !instance.HasStated && i.Peers.IsSelf(validator.Index):
+			stake += validator.Stake
+		case !isReachable && i.Peers.ListHubs().Has(validator.Index):
+			unreachable = append(unreachable, validator.Index)
+		}
+	}
+	if len(unreachable) > 0 && !set.IsQuorum(stake) && now >= max(i.searchAt, i.ctx.Slot) {
+		i.searchAt = now + i.ctx.Tuning().Fencing.SubscriptionInterval
+		i.Peers.SearchRoutes(unreachable)
+	}
+	return set.IsQuorum(stake), i.Peers.FindMaxHeight()
+}
+
+// compareInstances applies rule 14 to the connected instances of the own key, and reports whether another signs.
+func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64) (mustYield bool) {
+	now, values := i.ctx.Elapsed(), &i.ctx.Tuning().Fencing
+	if !i.IsRegistered() {
+		i.Peers.ProbeOwnInstances()
+	}
+	var others []fencing.Process
+	for _, instance := range i.Peers.ListInstances(self.Peer.Node) {
+		others = append(others, i.roster.Describe(instance))
+	}
+	hasQuorum := len(others) == 0 || i.Peers.IsQuorumResponsive() || i.Peers.IsQuorumVoting()
+	if len(others) == 0 || (hasQuorum && i.catchUp.IsDone && provenHeight <= i.status.GetHeight()+values.MaxLagBlocks) {
+		i.ableAt = now
+	}
+	i.notice.IsImpaired = now-i.ableAt > values.ImpairmentDelay || i.storage.isHung()
+	decision := fencing.Decide(self, others, i.getEntry(self.Peer.Node), hasQuorum)
+	if decision.MarksStandby && i.catchUp.IsDone && !i.signerState.IsMarkedStandby && i.changeCount == 0 {
+		i.changeIdentity(func(fence *signer.Fence) { fence.MarksStandby = true })
+	}
+	return decision.MustYield
+}
+
+// updateRequest keeps a valid registration in the notice while the ledger lacks the own incarnation.
+func (i *incarnation) updateRequest(mayRequest bool) {
+	validator, rules := i.findOwnValidator(), i.tip.NextVersion().Rules()
+	own := types.Incarnation{ID: i.signerState.ID, IsPersistent: i.signerState.IsPersistent}
+	if current := i.request; mayRequest && current != nil && current.Incarnation == own &&
+		i.tip.Height < current.Height+rules.IncarnationRequestBlocks/2 && i.tip.CanRegisterIncarnation(current) {
+		return
+	}
+	if i.request == nil {
+		i.firstRequestHeight = i.tip.Height
+	}
+	if i.request, i.notice.Registration = nil, nil; !mayRequest || own == validator.Incarnation.Incarnation {
+		return
+	}
+	if request := types.NewIncarnationRegistration(validator.Index, own, i.tip.Height); i.tip.CanRegisterIncarnation(request) {
+		i.request, i.notice.Registration = request, i.SignOperation(i.tip, request)
+	}
+}
+
+// broadcastNotice sends a changed notice to all peers. They ignore a registration that a block has included by themselves.
+func (i *incarnation) broadcastNotice() {
+	encoded := codec.Encode(&i.notice)
+	if bytes.Equal(encoded, i.sentNotice) {
+		return
+	}
+	var sent fencing.Notice
+	isImplied := codec.Decode(i.sentNotice, &sent) == nil && i.notice.ID == i.getEntry(i.Peers.SelfPeer().Node) &&
+		sent.ID == i.notice.ID && sent.IsImpaired == i.notice.IsImpaired && i.request == nil && !sent.IsMarkedStandby
+	if i.sentNotice, i.censusExpiresAt = encoded, 0; isImplied {
+		return
+	}
+	for _, peer := range i.Peers.ListConnected() {
+		i.ctx.Send(peer, wire.KindIncarnation, encoded)
+	}
+	i.enterView()
+}
+
+// isOmitted reports whether leaders keep omitting the registration of a candidate.
+func (i *incarnation) isOmitted() bool {
+	return i.request != nil && !i.IsRegistered() && i.tip.Height >= i.firstRequestHeight+i.ctx.Tuning().Fencing.OmittedBlockCount
+}
+
+// getCensus returns a recent census of the validators.
+func (i *incarnation) getCensus() *fencing.Census {
+	if i.census == nil || i.ctx.Elapsed() >= i.censusExpiresAt {
+		return i.takeCensus()
+	}
+	return i.census
+}
+
+func (i *incarnation) takeCensus() *fencing.Census {
+	values := &i.ctx.Tuning().Fencing
+	i.census, i.censusExpiresAt = i.roster.TakeCensus(i.tip, i.describeSelf()), i.ctx.Elapsed()+values.IdleCensusLifetime
+	if len(i.census.List) > 0 {
+		i.censusExpiresAt = i.ctx.Elapsed() + values.CensusLifetime
+	}
+	return i.census
+}
+
+// mayLackPermit reports whether a correct leader may be waiting for validators that complete a permit.
+func (i *incarnation) mayLackPermit() bool {
+	if !i.isFenced() {
+		return false
+	}
+	census := i.getCensus()
+	return census.HasCandidates() && !census.CanComplete(types.PermitMajority)
+}
