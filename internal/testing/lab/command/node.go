@@ -27,6 +27,8 @@ type nodeFlags struct {
 	start                     time.Time
 	duration, period          time.Duration
 	profilePath               string
+	retention                 time.Duration
+	groupBlocks               uint64
 }
 
 // newNodeCommand returns the process that replaces "marrow node" for software
@@ -46,6 +48,8 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&f.duration, "for", 0, "how long it does so (default until it exits)")
 	flags.DurationVar(&f.period, "every", 0, "period at which the misbehavior repeats")
 	flags.StringVar(&f.profilePath, "cpu-profile", "", "write a CPU profile to `FILE`, and a heap profile to FILE.heap")
+	flags.DurationVar(&f.retention, "retention", 0, "replaces the home's retention, also by one below the minimum")
+	flags.Uint64Var(&f.groupBlocks, "group-blocks", 0, "blocks that pruning removes at once; keep it from a home's first start")
 	flags.StringVar(&f.conditionsPath, "conditions", "", "file in which run publishes the active faults")
 	flags.IntVar(&f.nodeIndex, "index", 0, "index of the node in that file")
 	cobra.CheckErr(command.MarkFlagRequired("home"))
@@ -67,10 +71,11 @@ func (f *nodeFlags) runNode(ctx context.Context) error {
 	if h.ValidatorKey == nil {
 		return fmt.Errorf("%s has no %s", f.directory, home.ValidatorKeyFile)
 	}
+	h.Config.Retention.Duration = cmp.Or(f.retention, h.Config.Retention.Duration)
+	options := node.Options{BlockGroupSize: f.groupBlocks}
 	if f.conditionsPath != "" {
-		return f.runUnderConditions(ctx, h)
+		return f.runUnderConditions(ctx, h, options)
 	}
-	var options node.Options
 	group, ctx := errgroup.WithContext(ctx)
 	if len(f.behaviors) > 0 {
 		misbehave.Configure(ctx, h, &options, func(behavior string) bool { return slices.Contains(f.behaviors, behavior) && f.isInWindow() })
@@ -90,17 +95,15 @@ func (f *nodeFlags) isInWindow() bool {
 	return elapsed >= 0 && (f.duration == 0 || elapsed%cmp.Or(f.period, math.MaxInt64) < f.duration)
 }
 
-func (f *nodeFlags) runUnderConditions(ctx context.Context, h *home.Home) error {
+func (f *nodeFlags) runUnderConditions(ctx context.Context, h *home.Home, options node.Options) error {
 	watcher, err := inject.WatchConditions(ctx, f.conditionsPath)
 	if err != nil {
 		return err
 	}
 	getCondition := func() inject.NodeCondition { return watcher.GetNodeCondition(f.nodeIndex) }
 	slowDisk := inject.NewSlowDisk(vfs.Default, func() inject.Limits { return getCondition().Limits })
-	options := node.Options{
-		Now: func() time.Time { return time.Now().Add(getCondition().ClockOffset) },
-		FS:  inject.NewFillableDisk(slowDisk, func() bool { return getCondition().IsDiskFull }),
-	}
+	options.Now = func() time.Time { return time.Now().Add(getCondition().ClockOffset) }
+	options.FS = inject.NewFillableDisk(slowDisk, func() bool { return getCondition().IsDiskFull })
 	group, ctx := errgroup.WithContext(ctx)
 	misbehave.Configure(ctx, h, &options, func(behavior string) bool { return slices.Contains(getCondition().Behaviors, behavior) })
 	group.Go(func() error { return watcher.ProfileNode(ctx, f.nodeIndex) })

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"time"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
 )
@@ -48,6 +50,8 @@ type ResourceSample struct {
 	RSSBytes     uint64 `json:"rss_bytes"`
 	PeakRSSBytes uint64 `json:"peak_rss_bytes"`
 	DataBytes    uint64 `json:"data_bytes"`
+	// CPUTime is that of the current process since its start.
+	CPUTime time.Duration `json:"cpu_time_ns"`
 }
 
 // Vote is an aggregate with the node that streamed it first.

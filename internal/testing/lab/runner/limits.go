@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/process"
@@ -14,6 +15,7 @@ import (
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/internal/testing/lab/report"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -29,6 +31,7 @@ func (r *runner) sampleResources(ctx context.Context, start time.Time, nodeIndex
 			if usage, err := process.ReadUsage(r.nodes[nodeIndex].getProcessID()); err == nil {
 				record.Resources.Append(r.session.Writer, record.ResourceSample{
 					Time: record.Now(), Node: nodeIndex, RSSBytes: usage.RSSBytes, PeakRSSBytes: usage.PeakRSSBytes,
+					CPUTime:   usage.CPUTime,
 					DataBytes: sumFileSizes(r.nodes[nodeIndex].home.DataDirectory()),
 				})
 			}
@@ -62,7 +65,14 @@ func (r *runner) checkLimits(history *report.History) error {
 	if err != nil {
 		return err
 	}
-	figures := summarizeResources(samples, manifest.Start.Add(limits.GrowthFrom.Duration), manifest.Start.Add(cmp.Or(limits.GrowthUntil, r.plan.Duration).Duration))
+	if r.plan.Network.Retention.Duration > 0 {
+		samples = slices.DeleteFunc(samples, r.isArchiveSample)
+	}
+	from, until := manifest.Start.Add(limits.GrowthFrom.Duration), manifest.Start.Add(cmp.Or(limits.GrowthUntil, r.plan.Duration).Duration)
+	figures := summarizeResources(samples, from, until)
+	if percent, isMeasured := measureCPUGrowth(samples, from, until); isMeasured {
+		figures["cpu_growth_percent"] = percent
+	}
 	figures["settled_per_second"] = math.Round(history.SettledPerSecond)
 	if history.Finality != nil {
 		figures["penalty_count"], figures["missed_slots"] = float64(history.PenaltyCount), float64(history.MissedSlotCount)
@@ -72,6 +82,12 @@ func (r *runner) checkLimits(history *report.History) error {
 		Violations: append(violations, listViolations(limits, figures)...),
 	})
 	return nil
+}
+
+func (r *runner) isArchiveSample(sample record.ResourceSample) bool {
+	return slices.ContainsFunc(r.network.Genesis.ListArchiveNodes(), func(archive types.ArchiveNode) bool {
+		return archive.Node == r.network.Nodes[sample.Node].Index
+	})
 }
 
 // checkDelays adds the windows and the catch-up time to history, and returns their violations.
@@ -143,5 +159,6 @@ func listViolations(limits *scenario.Limits, figures map[string]float64) (violat
 	checkFigure("rss_mib", nil, limits.MaxRSSMiB)
 	checkFigure("rss_growth_mib", nil, limits.MaxRSSGrowthMiB)
 	checkFigure("data_growth_mib", nil, limits.MaxDataGrowthMiB)
+	checkFigure("cpu_growth_percent", nil, limits.MaxCPUGrowthPercent)
 	return violations
 }

@@ -13,6 +13,7 @@ import (
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/agedchain"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
 	"marlowe.example/marrow/internal/testing/lab/wan"
 )
@@ -22,6 +23,9 @@ const (
 	conditionsFile   = "conditions.json"
 	loadProfileFile  = "load.prof"
 	marrowPackage    = "marlowe.example/marrow/cmd/marrow"
+
+	earlierTransfersPerBlock       = 8000
+	earlierTransfersPerTransaction = 100
 )
 
 func (r *runner) createNetwork(ctx context.Context) (err error) {
@@ -41,7 +45,7 @@ func (r *runner) createNetwork(ctx context.Context) (err error) {
 	if err := errors.Join(err, pathErr); err != nil {
 		return err
 	}
-	if r.network, err = devnet.Create(directory, spec); err != nil {
+	if r.network, err = r.createDevnet(ctx, directory, spec); err != nil {
 		return err
 	}
 	if r.MarrowPath == "" {
@@ -56,6 +60,18 @@ func (r *runner) createNetwork(ctx context.Context) (err error) {
 	}
 	r.clients, err = r.network.NewClients()
 	return err
+}
+
+func (r *runner) createDevnet(ctx context.Context, directory string, spec devnet.Spec) (*devnet.Network, error) {
+	transferCount := r.plan.Network.EarlierTransferCount
+	if transferCount == 0 {
+		return devnet.Create(directory, spec)
+	}
+	r.Progress.Printf("building a chain with %d transfers", transferCount)
+	return agedchain.Build(ctx, directory, agedchain.Spec{
+		Network: spec, TransferCount: transferCount, Participation: 1,
+		TransfersPerBlock: earlierTransfersPerBlock, TransfersPerTransaction: earlierTransfersPerTransaction,
+	})
 }
 
 // findMarrow prefers the executables that are most likely of this version: the
@@ -85,6 +101,22 @@ func (r *runner) loadHome(nodeIndex int) (*home.Home, error) {
 	return h, h.LoadConfigAndKeys()
 }
 
+// buildNodeCommand selects the lab's node only for what the product's cannot do.
+func (r *runner) buildNodeCommand(nodeIndex int) []string {
+	network := &r.plan.Network
+	hasFault := slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
+		return step.Action.NeedsLabNode() && slices.Contains(step.TargetNodes, nodeIndex)
+	})
+	isProfiled := r.ProfilePath != "" && r.ProfileNode == nodeIndex
+	if !hasFault && !isProfiled && network.Retention.Duration == 0 && network.GroupBlocks == 0 {
+		return []string{r.MarrowPath, "node"}
+	}
+	return []string{
+		r.LabPath, "node", "--conditions", r.network.ResolvePath(conditionsFile), "--index", strconv.Itoa(nodeIndex),
+		"--retention", network.Retention.String(), "--group-blocks", strconv.FormatUint(network.GroupBlocks, 10),
+	}
+}
+
 func (r *runner) addNode(nodeIndex int) error {
 	h, err := r.loadHome(nodeIndex)
 	if err != nil {
@@ -94,12 +126,7 @@ func (r *runner) addNode(nodeIndex int) error {
 	if err := home.WriteConfig(h.Directory, h.Config); err != nil {
 		return err
 	}
-	command := []string{r.MarrowPath, "node"}
-	if (r.ProfilePath != "" && r.ProfileNode == nodeIndex) || slices.ContainsFunc(r.plan.Steps, func(step *scenario.Step) bool {
-		return step.Action.NeedsLabNode() && slices.Contains(step.TargetNodes, nodeIndex)
-	}) {
-		command = []string{r.LabPath, "node", "--conditions", r.network.ResolvePath(conditionsFile), "--index", strconv.Itoa(nodeIndex)}
-	}
+	command := r.buildNodeCommand(nodeIndex)
 	if len(r.CPUs) > 0 {
 		// Without GOMAXPROCS, the runtime sizes itself as on a machine with one CPU.
 		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", strconv.Itoa(r.CPUs[nodeIndex%len(r.CPUs)])}, command...)

@@ -11,8 +11,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// allGroup is the predefined group of all validators.
-const allGroup = "all"
+// The predefined groups of all validators, and of the archive nodes.
+const (
+	allGroup     = "all"
+	archiveGroup = "archive_nodes"
+)
 
 // Selector chooses validators among candidates. With no limit it takes all.
 type Selector struct {

@@ -81,6 +81,12 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 		MemberCount: cmp.Or(network.MemberCount, max(defaultMemberCount, network.ValidatorCount, len(network.Stakes))),
 		Slot:        network.Slot.Duration, Unbonding: network.Unbonding.Duration, DigestStore: network.DigestStore,
 	}
+	if network.Retention.Duration < 0 || network.EarlierTransferCount < 0 {
+		return nil, fmt.Errorf("network: retention is %v and earlier_transfers %d, expected neither below 0",
+			network.Retention, network.EarlierTransferCount)
+	} else if network.EarlierTransferCount > 0 && network.GroupBlocks > 0 {
+		return nil, errors.New("network: group_blocks cannot change the groups of a chain with earlier_transfers")
+	}
 	for _, weight := range network.Stakes {
 		spec.Stakes = append(spec.Stakes, strconv.FormatUint(weight, 10))
 	}
@@ -93,6 +99,14 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 		return nil, err
 	}
 	r := newResolver(p.Groups, deposits, p.Seed)
+	if _, isRedefined := p.Groups[archiveGroup]; isRedefined {
+		return nil, fmt.Errorf("group %q is predefined", archiveGroup)
+	}
+	// Each validator of a devnet has a member of its own, so the default list has the largest.
+	archiveSelector := &Selector{Count: min(len(deposits), types.DefaultArchiveNodeCount), Order: "largest"}
+	if r.resolved[archiveGroup], err = r.selectValidators(archiveSelector, r.resolved[allGroup]); err != nil {
+		return nil, err
+	}
 	if p.Links != nil {
 		if err := p.Links.defineSites(r); err != nil {
 			return nil, fmt.Errorf("links: %w", err)

@@ -41,10 +41,11 @@ type Limits struct {
 	MinSettledPerSecond *float64 `toml:"min_settled_per_second"`
 	MaxRSSMiB           *float64 `toml:"max_rss_mib"`
 	// Growth is measured between GrowthFrom and GrowthUntil, by default over the whole run.
-	GrowthFrom       tomlfile.Duration `toml:"growth_from"`
-	GrowthUntil      tomlfile.Duration `toml:"growth_until"`
-	MaxRSSGrowthMiB  *float64          `toml:"max_rss_growth_mib"`
-	MaxDataGrowthMiB *float64          `toml:"max_data_growth_mib"`
+	GrowthFrom          tomlfile.Duration `toml:"growth_from"`
+	GrowthUntil         tomlfile.Duration `toml:"growth_until"`
+	MaxRSSGrowthMiB     *float64          `toml:"max_rss_growth_mib"`
+	MaxDataGrowthMiB    *float64          `toml:"max_data_growth_mib"`
+	MaxCPUGrowthPercent *float64          `toml:"max_cpu_growth_percent"`
 	// MaxP99 applies to the whole run and to each of Windows.
 	MaxP99     tomlfile.Duration `toml:"max_p99"`
 	Windows    []Window          `toml:"windows"`
@@ -68,6 +69,11 @@ type Network struct {
 	Unbonding      tomlfile.Duration `toml:"unbonding"`
 	// DigestStore is that of devnet.Spec. No fault restores it.
 	DigestStore string `toml:"digest_store"`
+	// EarlierTransferCount transfers are on the chain before the nodes start.
+	EarlierTransferCount int `toml:"earlier_transfers"`
+	// Retention and GroupBlocks, unless 0, replace the nodes' retention and the blocks that pruning removes at once.
+	Retention   tomlfile.Duration `toml:"retention"`
+	GroupBlocks uint64            `toml:"group_blocks"`
 	// Pairs names the group of validators that run a second instance.
 	Pairs string `toml:"pairs"`
 	// Clients lists the groups that get the load, by default all.
