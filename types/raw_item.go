@@ -72,8 +72,12 @@ func (i *RawItem) parseNext(data []byte) (rest []byte, isComplete bool) {
 		if !i.parseLastField(data, tail+transferTailBytes) {
 			return nil, false
 		}
-		i.FromNumber, i.ToMember, i.TransferBytes = binary.BigEndian.Uint32(data[idEnd:]), data[idEnd+5:tail], nil
-		i.ToNumber, i.Amount = binary.BigEndian.Uint32(data[tail:]), binary.BigEndian.Uint64(data[tail+4:])
+		if previousKind != ItemTransfer {
+			i.TransferBytes = nil
+		}
+		fields := (*[transferTailBytes]byte)(data[tail:])
+		i.FromNumber, i.ToMember = binary.BigEndian.Uint32(data[idEnd:]), data[idEnd+5:tail]
+		i.ToNumber, i.Amount = binary.BigEndian.Uint32(fields[:]), binary.BigEndian.Uint64(fields[4:])
 		if i.hasTrailers {
 			return i.parseTrailer(data[len(i.Bytes):])
 		}
@@ -118,21 +122,6 @@ func (i *RawItem) describeIncomplete(index int) error {
 		return fmt.Errorf(format, index, i.Kind, ItemTransfer, ItemSecondaryID)
 	}
 	return errTruncatedTransaction
-}
-
-func (i *RawItem) validate() error {
-	if err := ValidateID(i.ID); err != nil {
-		return err
-	}
-	switch i.Kind {
-	case ItemTransfer:
-		return validatePayment(i.ToMember, i.Amount, i.Memo())
-	case ItemOperation:
-		_, err := i.decodeOperation()
-		return err
-	default:
-		return nil
-	}
 }
 
 func (i *RawItem) decodeOperation() (*Operation, error) {

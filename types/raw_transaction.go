@@ -63,20 +63,24 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		return nil, err
 	}
 	r.Expiry, rest = time.UnixMilli(expiry).UTC(), data[r.getItemsOffset():]
-	var checker secondaryIDChecker
 	item, maxDetailsBytes, isComplete := r.newItemParser(), 0, false
 	for index := range r.ItemCount {
 		if rest, isComplete = item.parseNext(rest); !isComplete {
 			return nil, item.describeIncomplete(index)
 		}
-		if err = item.validate(); err == nil {
-			err = checker.addItem(&item)
+		if err := ValidateID(item.ID); err != nil {
+			return nil, fmt.Errorf("item %d: %w", index, err)
+		}
+		switch item.Kind {
+		case ItemTransfer:
+			err = validatePayment(item.ToMember, item.Amount, item.Memo())
+		case ItemOperation:
+			_, err = item.decodeOperation()
+		case ItemSecondaryID:
+			r.SecondaryIDCount++
 		}
 		if err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
-		}
-		if item.Kind == ItemSecondaryID {
-			r.SecondaryIDCount++
 		}
 		maxDetailsBytes = max(maxDetailsBytes, len(item.Details()))
 	}
@@ -88,6 +92,9 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 	if r.HasDetails || r.ItemCount > 1 {
 		err = r.validateSizes(maxDetailsBytes)
 	}
+	if err == nil && r.SecondaryIDCount > 0 {
+		err = r.validateSecondaryIDs()
+	}
 	return data[end:], err
 }
 
@@ -96,8 +103,8 @@ func (r *RawTransaction) validateSizes(maxDetailsBytes int) error {
 	if r.HasDetails && maxDetailsBytes == 0 {
 		return errors.New("transaction format has the details flag, but no transfer has details")
 	}
-	return errors.Join(validateTransferCount(r.CountPrimaryItems()), validateDetailsLength(maxDetailsBytes),
-		validateTransactionLength(len(r.Bytes)))
+	return errors.Join(checkRange("transfer count", r.CountPrimaryItems(), 0, MaxTransfersPerTransaction),
+		validateDetailsLength(maxDetailsBytes), validateTransactionLength(len(r.Bytes)))
 }
 
 // HasItemKinds reports whether each item has a kind in a transaction that starts with formatByte.

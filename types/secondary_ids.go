@@ -45,28 +45,22 @@ func newRepeatedSecondaryIDError(id string) error {
 	return fmt.Errorf("secondary ID %q repeats another ID of its transfer", id)
 }
 
-// secondaryIDChecker validates the order of the items of one transaction.
-type secondaryIDChecker struct {
+// validateSecondaryIDs checks the order of the items. It is a second pass, which plain transfers skip.
+func (r *RawTransaction) validateSecondaryIDs() error {
 	// ids has the ID of the last transfer, and then its secondary IDs so far.
-	ids     [1 + MaxSecondaryIDs][]byte
-	idCount int
-}
-
-func (c *secondaryIDChecker) addItem(item *RawItem) error {
-	if item.Kind != ItemSecondaryID {
-		c.ids[0], c.idCount = item.ID, 1
-		return nil
-	}
-	if c.idCount == 0 || c.idCount == len(c.ids) {
-		return fmt.Errorf("a secondary ID must follow a transfer, which can have at most %d", MaxSecondaryIDs)
-	}
-	for _, id := range c.ids[:c.idCount] {
-		if bytes.Equal(id, item.ID) {
-			return newRepeatedSecondaryIDError(string(id))
+	ids := make([][]byte, 0, 1+MaxSecondaryIDs)
+	for index, item := range r.Items() {
+		switch {
+		case item.Kind != ItemSecondaryID:
+			ids = ids[:0]
+		case len(ids) == 0 || len(ids) == cap(ids):
+			const format = "item %d: a secondary ID must follow a transfer, which can have at most %d"
+			return fmt.Errorf(format, index, MaxSecondaryIDs)
+		case slices.ContainsFunc(ids, func(id []byte) bool { return bytes.Equal(id, item.ID) }):
+			return fmt.Errorf("item %d: %w", index, newRepeatedSecondaryIDError(string(item.ID)))
 		}
+		ids = append(ids, item.ID)
 	}
-	c.ids[c.idCount] = item.ID
-	c.idCount++
 	return nil
 }
 

@@ -90,7 +90,7 @@ func ValidateID[T text](id T) error {
 
 // ValidateMemo checks the memo of a transfer.
 func ValidateMemo[T text](memo T) error {
-	if !utf8.Valid([]byte(memo)) {
+	if len(memo) > 0 && !utf8.Valid([]byte(memo)) {
 		return errors.New("memo is not valid UTF-8")
 	}
 	if len(memo) <= MaxMemoCharacters {
@@ -223,7 +223,7 @@ func (t *Transaction) Validate() error {
 		}
 		return t.Operation.Validate()
 	}
-	if err := validateTransferCount(len(t.Transfers)); err != nil {
+	if err := checkRange("transfer count", len(t.Transfers), 1, MaxTransfersPerTransaction); err != nil {
 		return err
 	}
 	for index := range t.Transfers {
@@ -239,10 +239,6 @@ func (t *Transaction) Validate() error {
 		}
 	}
 	return nil
-}
-
-func validateTransferCount(count int) error {
-	return checkRange("transfer count", count, 1, MaxTransfersPerTransaction)
 }
 
 func validateExpiry(unixMilliseconds int64) error {

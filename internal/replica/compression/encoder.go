@@ -21,6 +21,7 @@ const (
 	literalTag = 0
 	// secondaryIDsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
 	secondaryIDsFlag = 0x20
+	wordBytes        = 8
 )
 
 // previousFields are what the next transaction or item of a frame refers to.
@@ -108,7 +109,14 @@ func (e *encoder) writeBytes(data []byte) {
 // writeText replaces *previous with text.
 func (e *encoder) writeText(text []byte, previous *[]byte, mayPackUUID bool) {
 	reference := *previous
+	if len(text)+len(reference) == 0 {
+		e.output = append(e.output, 0)
+		return
+	}
 	prefixBytes, suffixBytes, maxSharedBytes := 0, 0, min(len(text), len(reference))
+	for prefixBytes+wordBytes <= maxSharedBytes && [wordBytes]byte(text[prefixBytes:]) == [wordBytes]byte(reference[prefixBytes:]) {
+		prefixBytes += wordBytes
+	}
 	for prefixBytes < maxSharedBytes && text[prefixBytes] == reference[prefixBytes] {
 		prefixBytes++
 	}
