@@ -143,6 +143,9 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 			} else if refusalErr == nil {
 				refusalErr = describeRefusal(transaction.result)
 			}
+			if refusal := transaction.result.Refusal; refusal != nil && transaction.hasOutdatedFormat(refusal) {
+				c.hasItemKinds.Store(true)
+			}
 			completed = append(completed, transaction)
 		}
 		return err
