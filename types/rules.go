@@ -67,6 +67,10 @@ type Rules struct {
 	// ChecksForgottenIDs is set if a validator approves a block only once its history shows that the block repeats
 	// no ID that execution has forgotten. Approvals then need no later deadline after the state has dropped their IDs.
 	ChecksForgottenIDs bool
+	// HasKeepers replaces ChecksForgottenIDs. A validator then approves only the transactions whose IDs a keeper
+	// has attested, at one of the block's AttestationLifetimeBlocks latest ancestors. The state has their hashes.
+	HasKeepers                bool
+	AttestationLifetimeBlocks uint64
 	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
 	// that the first release of version 3 lacks.
 	RelaysLaterKinds bool
@@ -263,6 +267,9 @@ func buildProtocolRules() []Rules {
 	version5.ImpliedVersion = 5
 	version5.HasItemKinds = true
 	version5.MinClientVersion = 5
+	version5.ChecksForgottenIDs = false
+	version5.HasKeepers = true
+	version5.AttestationLifetimeBlocks = 64
 	version5.HasArchiveNodes = true
 	version5.ArchiveAttestationLifetime = day
 	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)

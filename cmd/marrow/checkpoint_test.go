@@ -35,7 +35,7 @@ func TestNodesAndCommandsKeepTheirCheckpoints(t *testing.T) {
 	w.runMarrow(0, "receipt member0 era-1 --receipt old.json")
 	w.runMarrow(0, "verify old.json --checkpoint checkpoint.json")
 	w.runMarrow(0, "validator deposit 5 --amount 1 --key members/member5.key")
-	w.runMarrow(0, "transfer --to member1 --amount 1 --checkpoint checkpoint.json --receipt short.json"+payerKey)
+	w.runMarrow(0, "transfer --to member1 --amount 1 --checkpoint checkpoint.json --receipt short.json --key members/member5.key")
 	w.runMarrow(0, "verify short.json --checkpoint checkpoint.json")
 	w.runMarrow(1, "verify short.json")
 

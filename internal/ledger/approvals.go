@@ -65,7 +65,7 @@ func checkApprovals(rules *types.Rules, member *Member, raw *types.RawTransactio
 			maxEndedDeadline.Format(time.RFC3339Nano))
 	case member.hasApprovedID(raw):
 		return errors.New("approvals for one of these IDs have been used")
-	case !rules.ChecksForgottenIDs && !deadline.After(maxUnsafeDeadline):
+	case !rules.ChecksForgottenIDs && !rules.HasKeepers && !deadline.After(maxUnsafeDeadline):
 		return fmt.Errorf("the member has had over %d IDs approved within a week: these approvals must end after %s",
 			rules.MinApprovedIDs, maxUnsafeDeadline.Format(time.RFC3339Nano))
 	case len(member.usedApprovals) >= rules.MaxUsedApprovals && used.deadlineMilliseconds <= member.usedApprovals[0].deadlineMilliseconds:

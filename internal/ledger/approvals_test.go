@@ -144,8 +144,8 @@ func TestApprovedFileWithOnlyDuplicatesCannotApplyLater(t *testing.T) {
 	for _, holder := range f.holders {
 		assertError(t, whole.Approve(f.GenesisHash, holder), nil)
 	}
-	execution := testnet.Must(f.Ledger.Begin(nil, f.NextSlot(), nil, true))
-	included, _, err := execution.FilterBatch(&ledger.Batch{Bytes: slices.Concat(bytes.Repeat(f.signApproved(whole), 20), f.signApproved(part))})
+	batch := f.NewAttestedBatch(slices.Concat(bytes.Repeat(f.signApproved(whole), 20), f.signApproved(part)))
+	included, _, err := f.beginBlock().FilterBatch(batch)
 	f.AppendBlock(testnet.Must(included, err))
 	f.forgetIDs()
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signApproved(part))

@@ -13,12 +13,15 @@ import (
 // are immutable, and its methods are safe on any goroutine.
 type Batch struct {
 	Bytes []byte
-	// CheckedHeight is the height up to which ingress found none of its IDs.
+	// Bundles divide all transactions, unless it is empty. Only Rules.HasKeepers reads it.
+	Bundles []Bundle
+	// CheckedHeight is the height up to which ingress found none of its IDs. Rules.HasKeepers ignores it.
 	CheckedHeight uint64
 	// Sender is the node that is responsible for the signatures.
 	Sender types.NodeID
 
 	hash         atomic.Pointer[types.Hash]
+	attestedHash atomic.Pointer[types.Hash]
 	isVerified   atomic.Bool
 	fingerprints atomic.Pointer[[]Fingerprint]
 	// usedHeight is the lowest height at which one of the IDs may have an outcome, by the own history.
@@ -31,6 +34,22 @@ func (b *Batch) Hash() types.Hash {
 		b.hash.Store(new(types.Hash(sha256.Sum256(b.Bytes))))
 	}
 	return *b.hash.Load()
+}
+
+// HashWithBundles returns a digest of Bytes and Bundles, which it computes once.
+func (b *Batch) HashWithBundles() types.Hash {
+	if b.attestedHash.Load() == nil {
+		b.attestedHash.Store(new(types.HashInDomain("attested-batch", new(b.Hash()), &BundleList{Bundles: b.Bundles})))
+	}
+	return *b.attestedHash.Load()
+}
+
+// FindHashIn returns the hash by which consumed, a set of Result.BatchHashes, has the batch.
+func (b *Batch) FindHashIn(consumed map[types.Hash]bool) (hash types.Hash, isConsumed bool) {
+	if hash = b.Hash(); !consumed[hash] {
+		hash = b.HashWithBundles()
+	}
+	return hash, consumed[hash]
 }
 
 // Fingerprint identifies a signed transaction without hashing. Only a valid signature makes it unique.
@@ -47,7 +66,7 @@ func (b *Batch) ListFingerprints() []Fingerprint {
 	return nil
 }
 
-// IsVerified reports whether this process has found all signatures valid, approvals included.
+// IsVerified reports whether this process has found all signatures valid, approvals and attestations included.
 func (b *Batch) IsVerified() bool { return b.isVerified.Load() }
 
 // MarkVerified is for a batch of transactions that this process has verified before.
@@ -61,6 +80,9 @@ type BatchVerifier struct {
 	signatures    *ed25519.Stream
 	added         []*Batch
 	isMalformed   bool
+	// ids and message are reused buffers.
+	ids     []types.IDDigest
+	message []byte
 }
 
 // NewBatchVerifier returns a verifier for the network with genesisHash.
@@ -75,22 +97,48 @@ func (v *BatchVerifier) Add(batches ...*Batch) {
 }
 
 func (v *BatchVerifier) addSignatures(batches []*Batch) {
-	var raw types.RawTransaction
 	for _, batch := range batches {
-		cacheline.PrefetchSlice(batch.Bytes)
-		const typicalTransactionBytes = 144
-		fingerprints := make([]Fingerprint, 0, min(len(batch.Bytes)/typicalTransactionBytes, 1024))
-		for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {
-			next, err := raw.Parse(rest)
-			if rest, v.isMalformed = next, err != nil; err == nil {
-				v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
-				v.isMalformed = raw.HasApprovals() && raw.CheckApprovals(v.genesisHash, v.addApproval) != nil
-				fingerprints = append(fingerprints, GetFingerprint(&raw))
-			}
-		}
-		batch.fingerprints.Store(&fingerprints)
+		v.addBatch(batch)
 	}
 	v.signatures.Flush()
+}
+
+func (v *BatchVerifier) addBatch(batch *Batch) {
+	cacheline.PrefetchSlice(batch.Bytes)
+	const typicalTransactionBytes = 144
+	fingerprints := make([]Fingerprint, 0, min(len(batch.Bytes)/typicalTransactionBytes, 1024))
+	var raw types.RawTransaction
+	bundles, bundleStart := batch.Bundles, 0
+	v.ids = v.ids[:0]
+	for rest := batch.Bytes; len(rest) > 0 && !v.isMalformed; {
+		next, err := raw.Parse(rest)
+		if rest, v.isMalformed = next, err != nil; err != nil {
+			break
+		}
+		v.signatures.Add(raw.Key, raw.Signature(), v.signingPrefix, raw.Body())
+		v.isMalformed = raw.HasApprovals() && raw.CheckApprovals(v.genesisHash, v.addApproval) != nil
+		if fingerprints = append(fingerprints, GetFingerprint(&raw)); len(bundles) == 0 {
+			continue
+		}
+		if v.ids = AppendIDs(v.ids, &raw); len(fingerprints)-bundleStart == int(bundles[0].TransactionCount) {
+			v.addAttestations(&bundles[0])
+			bundles, bundleStart, v.ids = bundles[1:], len(fingerprints), v.ids[:0]
+		}
+	}
+	// A wrong count in one sender's bundle would shift the bundles of the next ones.
+	isDivided := len(batch.Bundles) == 0 || (len(bundles) == 0 && bundleStart == len(fingerprints))
+	v.isMalformed = v.isMalformed || !isDivided
+	batch.fingerprints.Store(&fingerprints)
+}
+
+// addAttestations takes the IDs of bundle from v.ids.
+func (v *BatchVerifier) addAttestations(bundle *Bundle) {
+	idsHash := HashIDs(v.ids)
+	for index := range bundle.Attestations {
+		attestation := &bundle.Attestations[index]
+		v.message = AppendAttestedMessage(v.message[:0], &v.genesisHash, &bundle.BlockHash, &idsHash, attestation.Scope)
+		v.signatures.Add(&attestation.Key, &attestation.Signature, nil, v.message)
+	}
 }
 
 func (v *BatchVerifier) addApproval(holder types.PublicKey, message []byte, signature types.Signature) bool {

@@ -10,9 +10,9 @@ import (
 
 // FilterBatch executes the transactions of batch that the block can take, and returns
 // them as the block's next batch, unless there are none. It skips those that would
-// invalidate the block, those whose IDs are all known, and all if their IDs may have
-// been forgotten since CheckedHeight. Every validator gets the same result, so a leader
-// only has to name the batch. Finish checks the signatures unless batch is verified.
+// invalidate the block, those whose IDs are all known, and those that lack a keeper's
+// attestation. Every validator gets the same result, so a leader only has to name the
+// batch. Finish checks the signatures unless batch is verified.
 // isFull reports that a limit of the block left a part of batch for a later block.
 func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err error) {
 	e.ledger.flush()
@@ -22,12 +22,19 @@ func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err
 		if isFull = e.usage.batchCount == types.MaxBatchesPerBlock; err != nil || isFull {
 			return err
 		}
-		if batch.CheckedHeight >= e.state.ids.forgottenHeight {
-			included, isFull = e.executeAdmissible(batch, transactions)
+		lacksKeeper := false
+		// Before keepers, the IDs may have been forgotten since CheckedHeight.
+		if e.rules.HasKeepers || batch.CheckedHeight >= e.state.ids.forgottenHeight {
+			included, isFull, lacksKeeper = e.executeAdmissible(batch, transactions)
 		}
 		e.filtered = append(e.filtered, batch)
-		if !isFull {
-			e.recordConsumedBatch(batch.Hash(), len(batch.Bytes)-len(included))
+		switch skippedBytes := len(batch.Bytes) - len(included); {
+		case isFull:
+		case lacksKeeper:
+			// Otherwise a copy without attestations would make validators drop the original.
+			e.recordConsumedBatch(batch.HashWithBundles(), skippedBytes)
+		default:
+			e.recordConsumedBatch(batch.Hash(), skippedBytes)
 		}
 		switch len(included) {
 		case 0:
@@ -60,13 +67,19 @@ func (e *Execution) verifySignatures() bool {
 
 // executeAdmissible returns the executed ones of transactions, which were parsed from
 // batch. It copies only after it has skipped one.
-func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTransaction) (included []byte, isFull bool) {
-	hasSkipped := false
+func (e *Execution) executeAdmissible(
+	batch *Batch, transactions []types.RawTransaction,
+) (included []byte, isFull, lacksKeeper bool) {
+	hasSkipped, bundles := false, bundleCursor{remaining: batch.Bundles}
 	for transaction := range e.prepareTransactions(transactions) {
+		if e.rules.HasKeepers && !bundles.checkNextTransaction(e.state.registry, transaction.raw) {
+			hasSkipped, lacksKeeper = true, true
+			continue
+		}
 		err := e.checkInclusion(transaction)
 		switch end := len(included) + len(transaction.raw.Bytes); {
 		case errors.Is(err, ErrBlockFull):
-			return included, true
+			return included, true, lacksKeeper
 		case err != nil:
 			hasSkipped = true
 			continue
@@ -77,7 +90,7 @@ func (e *Execution) executeAdmissible(batch *Batch, transactions []types.RawTran
 		}
 		e.executeTransaction(transaction)
 	}
-	return included, false
+	return included, false, lacksKeeper
 }
 
 var errKnownIDs = errors.New("transaction has no new ID")

@@ -166,7 +166,8 @@ func (f *fixture) buildBatches(execution *ledger.Execution, checkedHeight uint64
 	verifier := ledger.NewBatchVerifier(f.GenesisHash)
 	var offered []*ledger.Batch
 	for index, transaction := range transactions {
-		offered = append(offered, &ledger.Batch{Bytes: transaction, CheckedHeight: checkedHeight, Sender: types.NodeID(index)})
+		offered = append(offered, f.NewAttestedBatch(transaction))
+		offered[index].CheckedHeight, offered[index].Sender = checkedHeight, types.NodeID(index)
 	}
 	verifier.Add(offered...)
 	verifier.Conclude()

@@ -22,6 +22,8 @@ type ProofState struct {
 	// unappendedHashes end with the parent's hash while History is empty. They cover the
 	// ancestors that are not final, which a HistoryReader cannot supply.
 	unappendedHashes []types.Hash
+	// RecentHashes end with the parent's hash. Only a state with Rules.HasKeepers has them.
+	RecentHashes []types.Hash
 	// Turnover is types.Header.NextTurnover.
 	Turnover uint64
 	// AnchorHeight is that of the block's header.
@@ -36,10 +38,11 @@ func (p *ProofState) code(c *codec.Coder) {
 	codec.Optional(c, &p.EndedSet)
 }
 
-// AppendParent adds the block's parent to the history tree. It is called once,
-// before Finish.
+// AppendParent adds the block's parent to the history tree and to RecentHashes. It is called once,
+// before FilterBatch and Finish.
 func (e *Execution) AppendParent(parentHash types.Hash) error {
 	registry := e.state.registry
+	registry.appendRecentHash(parentHash)
 	history, hashes := e.base.registry.History, append(slices.Clip(e.base.registry.unappendedHashes), parentHash)
 	if history.BlockCount != e.base.height {
 		finalCount := min(e.base.height, e.ledger.head.height+1)

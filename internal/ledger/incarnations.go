@@ -100,7 +100,7 @@ func (e *Execution) FilterRegistrations(batch []byte) (included []byte, err erro
 			e.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
 		}
 		e.signatures.Flush()
-		if included, _ = e.executeAdmissible(&Batch{Bytes: batch}, transactions); len(included) > 0 {
+		if included, _, _ = e.executeAdmissible(&Batch{Bytes: batch}, transactions); len(included) > 0 {
 			e.recordBatch(sha256.Sum256(included))
 		}
 		return nil

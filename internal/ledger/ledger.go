@@ -26,6 +26,7 @@ type Result struct {
 	ParentStateRoot  types.Hash
 	TransactionsHash types.Hash
 	// BatchHashes are those of the batches that the block has consumed whole, before FilterBatch.
+	// See Batch.FindHashIn.
 	BatchHashes []types.Hash
 	// SkippedBytes has what FilterBatch has skipped of the first batch with each hash.
 	SkippedBytes map[types.Hash]int

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testbundle"
 	"marlowe.example/marrow/types"
 )
 
@@ -89,8 +90,16 @@ func (p *replicaPair) drawCandidates() [][]byte {
 }
 
 func (p *replicaPair) filterTransactions(execution *ledger.Execution, transactions [][]byte) []byte {
-	included, _, err := execution.FilterBatch(&ledger.Batch{Bytes: slices.Concat(transactions...), CheckedHeight: p.leader.Registry().Height})
+	batch := &ledger.Batch{Bytes: slices.Concat(transactions...)}
+	batch.Bundles = []ledger.Bundle{testbundle.Sign(p.GenesisHash, p.GenesisHash, batch.Bytes, ledger.ScopeAllMembers, p.TransportKeys[:3]...)}
+	included, _, err := execution.FilterBatch(batch)
 	return testnet.Must(included, err)
+}
+
+// beginBlock gives every block the same hash.
+func (p *replicaPair) beginBlock(state *ledger.Ledger, parent *ledger.Execution, slot uint64, evidence []types.Evidence) *ledger.Execution {
+	execution := testnet.Must(state.Begin(parent, slot, evidence, false))
+	return testnet.Must(execution, execution.AppendParent(p.GenesisHash))
 }
 
 func (p *replicaPair) drawTransaction() []byte {
@@ -124,7 +133,7 @@ func (p *replicaPair) drawTransaction() []byte {
 
 func (p *replicaPair) executeSibling() {
 	evidence := p.drawEvidence()
-	sibling := testnet.Must(p.validator.Begin(p.parent, p.leader.Registry().Slot+1, evidence, false))
+	sibling := p.beginBlock(p.validator, p.parent, p.leader.Registry().Slot+1, evidence)
 	p.filterTransactions(sibling, p.drawCandidates())
 	testnet.Must(sibling.Finish(&types.Votes{Evidence: evidence}))
 	p.siblings = append(p.siblings, sibling, testnet.Must(p.validator.Begin(sibling, 1<<40, nil, false)))
@@ -133,7 +142,7 @@ func (p *replicaPair) executeSibling() {
 func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, candidates [][]byte) {
 	block := &types.Block{Votes: types.Votes{Evidence: evidence, Certificates: make([]types.Aggregate, 1)}}
 	block.Votes.Certificates[0].Signers = types.NewBitmap(0, 2, 3, 100)
-	execution := testnet.Must(p.leader.Begin(nil, p.leader.Registry().Slot+slotGap, evidence, false))
+	execution := p.beginBlock(p.leader, nil, p.leader.Registry().Slot+slotGap, evidence)
 	for chunk := range slices.Chunk(candidates, 4) {
 		if batch := p.filterTransactions(execution, chunk); len(batch) > 0 {
 			block.Batches = append(block.Batches, batch)
@@ -152,7 +161,7 @@ func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, can
 }
 
 func (p *replicaPair) validateBlock(block *types.Block) {
-	execution := testnet.Must(p.validator.Begin(p.parent, block.Header.Slot, block.Votes.Evidence, false))
+	execution := p.beginBlock(p.validator, p.parent, block.Header.Slot, block.Votes.Evidence)
 	for _, batch := range block.Batches {
 		assertError(p.t, execution.ApplyBatch(batch), nil)
 		p.commitOldest(p.drawBelow(len(p.uncommitted) + 1))

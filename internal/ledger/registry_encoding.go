@@ -107,6 +107,9 @@ func (p *participationRecord) Code(c *codec.Coder) {
 	if p.Version.Rules().HasArchiveNodes {
 		p.codeArchiveRecords(c)
 	}
+	if p.Version.Rules().HasKeepers {
+		p.codeRecentHashes(c)
+	}
 }
 
 // decodeRegistry rebuilds the registry of a state whose sections are verified.

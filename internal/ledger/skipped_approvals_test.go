@@ -21,8 +21,7 @@ func TestInvalidApprovalsDoNotExcludeValidOnes(t *testing.T) {
 		invalid.Bytes = nil
 	}
 	valid := f.signApproved(f.approvePayment(time.Hour, 0, 1))
-	execution := testnet.Must(f.Ledger.Begin(nil, f.NextSlot(), nil, true))
-	included, _, err := execution.FilterBatch(&ledger.Batch{Bytes: slices.Concat(invalid.Bytes, valid)})
+	included, _, err := f.beginBlock().FilterBatch(f.NewAttestedBatch(slices.Concat(invalid.Bytes, valid)))
 	assertError(t, err, nil)
 	assertEqual(t, "included bytes", len(included), len(valid))
 }
@@ -37,7 +36,7 @@ func TestForgedApprovalIsRefusedOnEveryPath(t *testing.T) {
 	assertError(t, f.Ledger.CheckTransaction(testnet.Must(raw, err)), ledger.ErrUnauthorizedKey)
 
 	streamed := f.beginBlock()
-	_, _, err = streamed.FilterBatch(&ledger.Batch{Bytes: forged})
+	_, _, err = streamed.FilterBatch(f.NewAttestedBatch(forged))
 	assertError(t, err, nil)
 	_, err = streamed.Finish(&types.Votes{})
 	assertError(t, err, ledger.ErrInvalidSignature)

@@ -76,7 +76,7 @@ func TestDuplicateIDIsRememberedUntilItsTransactionExpires(t *testing.T) {
 }
 
 func TestHaltOpensNoGapInRememberedIDs(t *testing.T) {
-	f := newFixture(t, testnet.Config{})
+	f := newVersion4Fixture(t)
 	f.assertOutcomes(f.SignTransfer(0, 1, "a", 1, 1), settled)
 	f.AppendBlockAt(1_000_000, nil)
 	isPacked := func(id string, checkedHeight uint64) bool {

@@ -16,13 +16,23 @@ const maxLookupsPerPeer = 64
 // CallPeers implements ingress.Node.
 func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([][]byte, error) {
 	return callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func([][]byte)) {
-		replies, pendingCount := make([][]byte, len(requests)), len(requests)
+		replies, pendingCount, missingCount := make([][]byte, len(requests)), len(requests), 0
 		if pendingCount == 0 {
 			respond(replies)
 		}
 		for index, request := range requests {
+			if !request.IsSpare {
+				missingCount++
+			}
 			n.fetchLookup(request, func(reply []byte) {
-				if replies[index], pendingCount = reply, pendingCount-1; pendingCount == 0 {
+				if pendingCount == 0 {
+					return
+				}
+				if replies[index], pendingCount = reply, pendingCount-1; len(reply) > 0 {
+					missingCount--
+				}
+				if pendingCount == 0 || missingCount == 0 {
+					pendingCount = 0
 					respond(replies)
 				}
 			})

@@ -25,6 +25,7 @@ import (
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/consensus"
 	"marlowe.example/marrow/internal/replica/frontier"
+	"marlowe.example/marrow/internal/replica/keeper"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -75,6 +76,8 @@ type Config struct {
 	HaltMarkerPaths []string
 	// Tuning is nil except in tests, which replace the defaults with it.
 	Tuning *tuning.Values
+	// MaxVersion is zero except in tests, in which the node signals it instead of the newest version.
+	MaxVersion types.ProtocolVersion
 	// BlockGroupSize is zero except in tests; see blockstore.OpenWithGroupSize.
 	BlockGroupSize uint64
 	// Checkpoint is outside Directory. If its FS is nil, the node keeps no checkpoint.
@@ -183,7 +186,9 @@ func (r *Replica) openChain() (err error) {
 		},
 	})
 	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
-	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Chain.Finality().Header)
+	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, keeper.New(r.Context, keeper.Dependencies{
+		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, TransportKey: r.config.TransportKey,
+	}))
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(batches.HandleFinalized)
 	r.Chain.Subscribe(r.Pipeline.HandleFinalized)

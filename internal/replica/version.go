@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
@@ -10,12 +12,13 @@ import (
 // it lists another one. Of a failover pair, only the instance that votes does so.
 func (r *Replica) signalVersion(finalized *ledger.Finalized) {
 	self, _ := r.Peers.Self()
-	registry, version := finalized.Result.Registry, types.MaxProtocolVersion()
+	registry, version := finalized.Result.Registry, cmp.Or(r.config.MaxVersion, types.MaxProtocolVersion())
 	if r.Peers.Role() != peers.RoleActive || registry.Height < r.nextSignalHeight {
 		return
 	}
-	// Without the old IDs, the validator would approve no payment under the rules that it asks for.
-	if validator := registry.FindValidator(self); registry.CanSignalVersion(validator, version) && r.Chain.CanCheckIDs(version.Rules()) {
+	// A signal counts for the lower versions too. In version 4, a validator without the old IDs approves no payment.
+	hasIDs := r.Chain.CanCheckIDs(min(registry.Version+1, version).Rules())
+	if validator := registry.FindValidator(self); registry.CanSignalVersion(validator, version) && hasIDs {
 		r.nextSignalHeight = registry.Height + operationRetryBlocks
 		r.submitOperation(registry, types.NewVersionSignal(self, version, registry.Height))
 	}

@@ -10,7 +10,6 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/mempool"
-	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
 
@@ -115,16 +114,18 @@ func (in *Ingress) confirmRefusals(ctx context.Context, submissions group, at ap
 // checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
 func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitypes.AtBlock, error) {
 	undecided := submissions.listUnchecked()
-	result, err := in.searchHistory(ctx, listItemDigests(undecided), func(coverage history.Coverage, index int) bool {
-		item := undecided[index]
-		return item.unusedHeight >= coverage.MissingIDHeight || coverage.HasLocalIDs(item.transaction.raw.Member)
-	})
+	result, err := in.searchHistory(ctx, searchedIDs{listItemDigests(undecided), func(index int) ([]byte, uint64) {
+		return undecided[index].transaction.raw.Member, undecided[index].unusedHeight
+	}})
 	if err != nil {
 		return result.at, err
 	}
 	outcomes, err := in.readOutcomes(ctx, &result)
 	if err != nil {
 		return result.at, err
+	}
+	for _, index := range result.unknownIndexes {
+		undecided[index].transaction.problem = result.unknownProblem
 	}
 	for index, height := range result.prunedHeights {
 		undecided[index].markPruned(height)
@@ -169,6 +170,8 @@ func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitype
 		case verdict == nil || errors.Is(verdict, mempool.ErrExpired):
 			// Only the pending table, which follows block time, declares an expiry.
 			selected[index].isForwarded = true
+		case errors.Is(verdict, mempool.ErrNoKeeper):
+			selected[index].problem = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", verdict)
 		case errors.Is(verdict, mempool.ErrFull):
 			selected[index].problem = errMempoolFull
 		default:

@@ -48,7 +48,7 @@ func (in *Ingress) fetchPage(ctx context.Context, request history.IDPageRequest)
 	hash, sources, err := in.fetchPageHash(ctx, codec.Encode(&pageRequest{request, true}))
 	for index := 0; index < len(sources) && err == nil; index++ {
 		var replies [][]byte
-		replies, err = in.config.Node.CallPeers(ctx, []PeerRequest{{sources[index], codec.Encode(&pageRequest{request, false})}})
+		replies, err = in.config.Node.CallPeers(ctx, []PeerRequest{{Validator: sources[index], Payload: codec.Encode(&pageRequest{request, false})}})
 		if err == nil && sha256.Sum256(replies[0]) == hash {
 			return replies[0], nil
 		}
@@ -66,7 +66,7 @@ func (in *Ingress) fetchPageHash(ctx context.Context, payload []byte) (types.Has
 	for candidates := peers.SortByStake(set); len(candidates) > 0; {
 		var requests []PeerRequest
 		for _, validator := range takeStake(set, &candidates, computeTrustedStake(set)) {
-			requests = append(requests, PeerRequest{validator.Index, payload})
+			requests = append(requests, PeerRequest{Validator: validator.Index, Payload: payload})
 		}
 		replies, err := in.config.Node.CallPeers(ctx, requests)
 		if err != nil {

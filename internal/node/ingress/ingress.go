@@ -34,8 +34,8 @@ const (
 type Node interface {
 	// AddTransactions calls mempool.Pool.Add on the loop. It fails only if that call did not happen.
 	AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error)
-	// CallPeers sends all requests at once, and returns the reply of each validator's
-	// ServeLookup, or nil if there is none in time.
+	// CallPeers sends all requests at once, and returns the reply of each node's ServeLookup, or nil if
+	// there is none in time. It may return once it has as many replies as requests that are not spare.
 	CallPeers(ctx context.Context, requests []PeerRequest) ([][]byte, error)
 }
 
@@ -53,6 +53,7 @@ type History interface {
 	ReadIDPage(request history.IDPageRequest) ([]byte, error)
 	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
 	FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	FindMemberOutcomes(ctx context.Context, member string, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	MatchArchivedIDs(ids []types.IDDigest) (indexes []int)
 	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	ReadOutcomes(ctx context.Context, positions []history.Position) ([]history.Outcome, error)

@@ -51,11 +51,12 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 	}
 	// The table comes first: an ID that leaves it afterwards is then in history.
 	statuses := in.readPendingStatuses(digests)
-	result, err := in.searchHistory(ctx, digests, func(coverage history.Coverage, _ int) bool {
-		return coverage.HasLocalIDs([]byte(query.Member))
-	})
+	result, err := in.searchHistory(ctx, newMemberSearch(query.Member, digests))
 	if err != nil {
 		return nil, err
+	}
+	if result.unknownProblem != nil {
+		return nil, result.unknownProblem
 	}
 	if len(result.prunedHeights) > 0 {
 		index := slices.Min(slices.Collect(maps.Keys(result.prunedHeights)))

@@ -36,6 +36,8 @@ func codeRequestKind(c *codec.Coder, expected uint8) {
 type peerLookup struct {
 	lastHeight, pathHeight uint64
 	digests                []types.IDDigest
+	// member has all the IDs. It is encoded only if it is not empty, which requires Rules.HasKeepers.
+	member string
 }
 
 func (l *peerLookup) Code(c *codec.Coder) {
@@ -43,6 +45,9 @@ func (l *peerLookup) Code(c *codec.Coder) {
 	c.Uint64(&l.lastHeight)
 	c.Uint64(&l.pathHeight)
 	codec.SliceFunc(c, &l.digests, maxIDsPerPeerLookup, func(digest *types.IDDigest) { c.Fixed(digest[:]) })
+	if c.HasInput() || l.member != "" {
+		c.String(&l.member, types.MaxMemberNameBytes)
+	}
 }
 
 // peerReply has the outcomes of the first answeredCount IDs of a peerLookup: receipts
@@ -68,8 +73,8 @@ func (r *peerReply) Code(c *codec.Coder) {
 }
 
 // ServeLookup answers a peer whose history is incomplete. It reads from the disk and the
-// archive. It returns nil if the request is malformed, or unless this node knows every ID
-// up to the requested height.
+// archive. It returns nil if the request is malformed, or unless this node knows every ID,
+// or every ID of the requested member, up to the requested height.
 func (in *Ingress) ServeLookup(request []byte) []byte {
 	if page := new(pageRequest); codec.Decode(request, page) == nil {
 		return in.servePage(page)
@@ -86,8 +91,8 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	searchedCount := 0
 	// Each outcome costs a read, so the search ends once the reply is full.
 	for digests := range slices.Chunk(lookup.digests, maxReceiptsPerReply) {
-		positions, coverage, err := in.config.History.FindOutcomesWithArchive(ctx, digests)
-		if err != nil || !coverage.IsRestArchived || coverage.Height < lookup.lastHeight {
+		positions, coverage, isComplete := in.findOutcomesForPeer(ctx, lookup.member, digests)
+		if !isComplete || coverage.Height < lookup.lastHeight {
 			return nil
 		}
 		for index, position := range positions {
@@ -119,4 +124,15 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	}
 	reply.answeredCount = uint32(append(foundIndexes, searchedCount)[len(reply.receipts)])
 	return codec.Encode(&reply)
+}
+
+func (in *Ingress) findOutcomesForPeer(
+	ctx context.Context, member string, digests []types.IDDigest,
+) (_ []history.Position, _ history.Coverage, isComplete bool) {
+	if member != "" {
+		positions, coverage, err := in.findLocalOutcomes(ctx, newMemberSearch(member, digests))
+		return positions, coverage, err == nil && coverage.HasLocalIDs([]byte(member))
+	}
+	positions, coverage, err := in.config.History.FindOutcomesWithArchive(ctx, digests)
+	return positions, coverage, err == nil && coverage.IsRestArchived
 }

@@ -56,7 +56,13 @@ func (f *fixture) serveLookup(_ types.NodeID, request []byte) []byte {
 // newIncompleteFixture returns a node that lacks the outcomes of transfers, which
 // are in era 1. editReply changes its peer's replies.
 func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply replyEditor) *fixture {
-	peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{1000, 1000, 1000, 1000, 1000}}), t: t}).addNode(apitest.Options{})
+	return newIncompleteFixtureOfVersion(t, uint32(types.MaxProtocolVersion()), transfers, editReply)
+}
+
+// newIncompleteFixtureOfVersion has five validators, of which the payer owns 0. Validator 3 is slashed.
+func newIncompleteFixtureOfVersion(t *testing.T, version uint32, transfers []types.Transfer, editReply replyEditor) *fixture {
+	config := testnet.Config{Stakes: []uint64{1000, 1000, 1000, 1000, 1000}, Edit: func(g *types.Genesis) { g.Version = version }}
+	peer := (&fixture{Network: apitest.NewNetwork(t, config), t: t}).addNode(apitest.Options{})
 	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(validator types.NodeID, request []byte) []byte {
 		return editReply(validator, peer.serveLookup(validator, request))
 	}})
@@ -69,7 +75,7 @@ func newIncompleteFixture(t *testing.T, transfers []types.Transfer, editReply re
 func TestIncompleteHistoryUsesPeersReceipts(t *testing.T) {
 	old := apitest.NewTransfers("old", 300)
 	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
-		if validator < 2 {
+		if validator == 0 {
 			return nil
 		}
 		return reply
@@ -131,7 +137,7 @@ func TestPeerReceiptFromAnotherHistoryIsRefused(t *testing.T) {
 func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
 	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
 	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
-		f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+		f := newIncompleteFixtureOfVersion(t, 4, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
 			if validator == 0 && reply != nil {
 				return append(reply[:4], falseAnswer...)
 			}
@@ -145,7 +151,7 @@ func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
 func TestAnswersOfLessThanAThirdAdmitNothing(t *testing.T) {
 	var answeringCount atomic.Uint32
 	answeringCount.Store(1)
-	f := newIncompleteFixture(t, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
+	f := newIncompleteFixtureOfVersion(t, 4, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {
 		if uint32(validator) < answeringCount.Load() {
 			return reply
 		}

@@ -37,10 +37,12 @@ func takeStake(set *types.ValidatorSet, candidates *[]types.NodeID, stake uint64
 	return taken
 }
 
-// PeerRequest is an argument for one validator's ServeLookup.
+// PeerRequest is an argument for one node's ServeLookup.
 type PeerRequest struct {
 	Validator types.NodeID
 	Payload   []byte
+	// IsSpare lowers by one the number of replies that CallPeers waits for.
+	IsSpare bool
 }
 
 // remoteID is an ID whose first outcome may be in a block that the disk has no IDs of.
@@ -48,6 +50,9 @@ type remoteID struct {
 	// index is the ID's index in the search.
 	index  int
 	digest types.IDDigest
+	member string
+	// isUnknown says that too few nodes have answered for this ID, although they have for another.
+	isUnknown bool
 	// position is the first known outcome, and receipt its proof if a peer supplied it.
 	position history.Position
 	receipt  *types.Receipt
@@ -71,30 +76,48 @@ func listDigests(ids []*remoteID) []types.IDDigest {
 	return digests
 }
 
-// peerSearch asks validators for the outcomes up to lastHeight. A receipt is verified,
-// but its absence has no proof. So an answer counts only once validators with
-// requiredStake, a third of the total, have given it: one of them is honest.
+// peerSearch asks nodes for the outcomes up to lastHeight. A receipt is verified, but its absence
+// has no proof. So an answer counts only once nodes with requiredStake have given it.
 type peerSearch struct {
-	ingress       *Ingress
+	ingress *Ingress
+	// member, unless empty, has all the IDs and all the nodes.
+	member        string
 	lastHeight    uint64
 	requiredStake uint64
 	// receipts has the verified receipts by their encoding.
 	receipts map[string]*types.Receipt
 }
 
-// peerQuery has the IDs that one validator has yet to answer.
+// peerQuery has the IDs that one node has yet to answer.
 type peerQuery struct {
-	validator *types.Validator
+	node      types.NodeID
+	stake     uint64
 	remaining []*remoteID
 }
 
-// searchPeers asks the largest validators first, and twice the missing stake after each failure.
+// searchPeers fails if it has the answer for none of ids.
 func (in *Ingress) searchPeers(ctx context.Context, ids []*remoteID, lastHeight uint64) error {
 	set, err := in.getBondedSet()
 	if err != nil {
 		return err
 	}
-	search := peerSearch{in, lastHeight, computeTrustedStake(set), make(map[string]*types.Receipt)}
+	registry := in.config.Ledger.Registry()
+	if !registry.Rules().HasKeepers {
+		return in.searchValidators(ctx, set, ids, lastHeight)
+	}
+	err = in.searchKeepers(ctx, registry, ids, lastHeight)
+	if err == nil && !slices.ContainsFunc(ids, func(id *remoteID) bool { return !id.isUnknown }) {
+		return errNoKeeper
+	}
+	return err
+}
+
+// searchValidators needs a third of the stake, which includes an honest validator. It asks the largest first, and
+// twice the missing stake after each failure. Delete it together with ledger/version4_ids.go.
+func (in *Ingress) searchValidators(ctx context.Context, set *types.ValidatorSet, ids []*remoteID, lastHeight uint64) error {
+	search := peerSearch{
+		ingress: in, lastHeight: lastHeight, requiredStake: computeTrustedStake(set), receipts: map[string]*types.Receipt{},
+	}
 	candidates, undecided := peers.SortByStake(set), slices.Clone(ids)
 	for attempt := 0; len(undecided) > 0; attempt++ {
 		if len(candidates) == 0 {
@@ -103,7 +126,7 @@ func (in *Ingress) searchPeers(ctx context.Context, ids []*remoteID, lastHeight 
 		var queries []peerQuery
 		missingStake := search.getMissingStake(undecided[0])
 		for _, validator := range takeStake(set, &candidates, max(missingStake, missingStake<<attempt)) {
-			queries = append(queries, peerQuery{validator, undecided})
+			queries = append(queries, peerQuery{node: validator.Index, stake: validator.Stake, remaining: undecided})
 		}
 		if err := search.runQueries(ctx, queries); err != nil {
 			return err
@@ -124,21 +147,31 @@ func (s *peerSearch) getMissingStake(id *remoteID) uint64 {
 // runQueries continues until each validator has answered all its IDs, or failed.
 func (s *peerSearch) runQueries(ctx context.Context, queries []peerQuery) error {
 	for len(queries) > 0 {
-		requests := make([]PeerRequest, len(queries))
-		for index, query := range queries {
-			lookup := peerLookup{s.lastHeight, s.ingress.config.Store.Tip().Header.Height, listDigests(query.listRequested())}
-			requests[index] = PeerRequest{query.validator.Index, codec.Encode(&lookup)}
-		}
-		replies, err := s.ingress.config.Node.CallPeers(ctx, requests)
-		if err != nil {
+		if err := s.runRound(ctx, queries, len(queries)); err != nil {
 			return err
 		}
-		for index, reply := range replies {
-			if s.applyReply(&queries[index], reply) != nil {
-				queries[index].remaining = nil
-			}
-		}
 		queries = slices.DeleteFunc(queries, func(query peerQuery) bool { return len(query.remaining) == 0 })
+	}
+	return nil
+}
+
+// runRound sends one request for each query, and waits for requiredCount replies. It clears each query that fails.
+func (s *peerSearch) runRound(ctx context.Context, queries []peerQuery, requiredCount int) error {
+	requests, pathHeight := make([]PeerRequest, len(queries)), s.ingress.config.Store.Tip().Header.Height
+	for index, query := range queries {
+		lookup := peerLookup{s.lastHeight, pathHeight, listDigests(query.listRequested()), s.member}
+		requests[index] = PeerRequest{Validator: query.node, Payload: codec.Encode(&lookup), IsSpare: index >= requiredCount}
+	}
+	replies, err := s.ingress.config.Node.CallPeers(ctx, requests)
+	if err != nil {
+		return err
+	}
+	replyCount := len(slices.DeleteFunc(slices.Clone(replies), func(reply []byte) bool { return len(reply) == 0 }))
+	for index, reply := range replies {
+		// With enough replies, a missing one may only have been slower.
+		if mayBeSlow := len(reply) == 0 && replyCount >= requiredCount; !mayBeSlow && s.applyReply(&queries[index], reply) != nil {
+			queries[index].remaining = nil
+		}
 	}
 	return nil
 }
@@ -174,8 +207,8 @@ func (s *peerSearch) applyReply(query *peerQuery, encoded []byte) error {
 			id.recordOutcome(history.Position{Height: receipt.Height, Index: receipt.Index}, receipt)
 		}
 		if height, isPruned := prunedHeights[index]; !isPruned {
-			id.answeredStake += query.validator.Stake
-		} else if id.prunedStake += query.validator.Stake; id.prunedStake >= s.requiredStake {
+			id.answeredStake += query.stake
+		} else if id.prunedStake += query.stake; id.prunedStake >= s.requiredStake {
 			id.recordOutcome(history.NewPrunedPosition(height), nil)
 		}
 	}

@@ -29,6 +29,27 @@ type searchResult struct {
 	peerReceipts map[int]*types.Receipt
 	// prunedHeights has, by index, the IDs that are used but whose outcomes cannot be read.
 	prunedHeights map[int]uint64
+	// unknownIndexes are those of the IDs whose members have no keeper. unknownProblem says so.
+	unknownIndexes []int
+	unknownProblem *apitypes.Problem
+}
+
+// searchedIDs are the arguments of searchHistory.
+type searchedIDs struct {
+	digests []types.IDDigest
+	// describeID returns the member of the ID at index, and the height up to which it is known to have no outcome.
+	describeID func(index int) (member []byte, unusedHeight uint64)
+}
+
+// newMemberSearch returns the arguments for IDs of one member.
+func newMemberSearch(member string, digests []types.IDDigest) searchedIDs {
+	name := []byte(member)
+	return searchedIDs{digests, func(int) ([]byte, uint64) { return name, 0 }}
+}
+
+func newUnknownProblem(coverage history.Coverage, cause error) *apitypes.Problem {
+	return apitypes.NewProblem(apitypes.CodeHistoryIncomplete,
+		"the node cannot tell whether an ID was used up to height %d: %v", coverage.MissingIDHeight, cause)
 }
 
 func newPrunedProblem(id string, height uint64) *apitypes.Problem {
@@ -40,10 +61,10 @@ func newPrunedProblem(id string, height uint64) *apitypes.Problem {
 	return apitypes.NewProblem(apitypes.CodePruned, "ID %q already has an outcome in block %d, which this node has pruned; the ID cannot be used again", id, height)
 }
 
-// searchHistory fails unless it knows the answer for every height. It asks the archive
-// or peers for each ID for which isCovered says that the disk is not enough.
-func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, isCovered func(history.Coverage, int) bool) (result searchResult, _ error) {
-	positions, coverage, err := in.config.History.FindOutcomes(ctx, digests)
+// searchHistory answers for every height. It asks the archive or peers for each ID for which
+// the disk is not enough, and fails if they answer for none.
+func (in *Ingress) searchHistory(ctx context.Context, ids searchedIDs) (result searchResult, _ error) {
+	positions, coverage, err := in.findLocalOutcomes(ctx, ids)
 	if err != nil {
 		return result, err
 	}
@@ -51,8 +72,9 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, 
 	var unreadableHeight uint64
 	for index, position := range positions {
 		isUnreadable := awaitsBody(position, coverage)
-		if isUnreadable || (coverage.MissingIDHeight > 0 && !isCovered(coverage, index)) {
-			remote = append(remote, &remoteID{index: index, digest: digests[index], position: position})
+		member, unusedHeight := ids.describeID(index)
+		if isUnreadable || (unusedHeight < coverage.MissingIDHeight && !coverage.HasLocalIDs(member)) {
+			remote = append(remote, &remoteID{index: index, digest: ids.digests[index], member: string(member), position: position})
 		}
 		if isUnreadable {
 			// Only peers can prove the outcome, or confirm that it is pruned.
@@ -64,18 +86,37 @@ func (in *Ingress) searchHistory(ctx context.Context, digests []types.IDDigest, 
 	}
 	if len(remote) > 0 {
 		if err := in.searchRemote(ctx, remote, coverage); err != nil {
-			return result, apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "the node cannot tell whether an ID was used up to height %d: %v", coverage.MissingIDHeight, err)
+			return result, newUnknownProblem(coverage, err)
 		}
 		result.peerReceipts = make(map[int]*types.Receipt)
 	}
 	for _, id := range remote {
-		if positions[id.index] = id.position; id.receipt != nil {
+		if positions[id.index] = id.position; id.isUnknown {
+			result.unknownIndexes, positions[id.index] = append(result.unknownIndexes, id.index), history.Position{}
+		} else if id.receipt != nil {
 			result.peerReceipts[id.index], positions[id.index] = id.receipt, history.Position{}
 		}
+	}
+	if len(result.unknownIndexes) > 0 {
+		result.unknownProblem = newUnknownProblem(coverage, errNoKeeper)
 	}
 	result.at = in.describeBlock(coverage.Height, coverage.Slot)
 	result.addPositions(positions)
 	return result, nil
+}
+
+// findLocalOutcomes reads only the files of the node's own member if that has all ids.
+func (in *Ingress) findLocalOutcomes(ctx context.Context, ids searchedIDs) ([]history.Position, history.Coverage, error) {
+	ownMember := in.config.History.PeekCoverage().Member
+	for index := 0; index < len(ids.digests) && ownMember != ""; index++ {
+		if member, _ := ids.describeID(index); string(member) != ownMember {
+			ownMember = ""
+		}
+	}
+	if ownMember == "" {
+		return in.config.History.FindOutcomes(ctx, ids.digests)
+	}
+	return in.config.History.FindMemberOutcomes(ctx, ownMember, ids.digests)
 }
 
 // awaitsBody reports whether position is in a block of which the node has only the IDs, although it has
@@ -150,7 +191,7 @@ func (in *Ingress) hasLocalIDs() bool {
 // probeRemoteIDs searches for a new ID of no member.
 func (in *Ingress) probeRemoteIDs(ctx context.Context) error {
 	digest := types.NewIDDigest("", in.config.Now().Format(time.RFC3339Nano))
-	_, err := in.searchHistory(ctx, []types.IDDigest{digest}, func(coverage history.Coverage, _ int) bool { return coverage.HasLocalIDs(nil) })
+	_, err := in.searchHistory(ctx, newMemberSearch("", []types.IDDigest{digest}))
 	in.hasRemoteIDs.Store(err == nil)
 	return err
 }

@@ -199,7 +199,7 @@ func (a *assembly) finish() (*candidate, error) {
 	return &candidate{
 		block: a.block, hash: header.Hash(), set: a.parent.registry.Set,
 		registry: result.Registry, result: result, execution: a.execution,
-		orderedBatches: a.orderedBatches, idCheck: new(idCheck),
+		isFiltered: a.replayed == nil, orderedBatches: a.orderedBatches, idCheck: new(idCheck),
 	}, nil
 }
 

@@ -32,6 +32,8 @@ type candidate struct {
 	// result and execution are nil for a block that the ledger was restored to.
 	result    *ledger.Result
 	execution *ledger.Execution
+	// isFiltered says that the node has built the block from batches, and so has checked their attestations.
+	isFiltered bool
 	// orderedBatches have all transactions of a streamed block. They are nil for one that came whole.
 	orderedBatches []*ledger.Batch
 	// idCheck is nil if result is. What it points to belongs to the loop.
@@ -74,6 +76,20 @@ func (c *Chain) Subscribe(callback func(*ledger.Finalized)) {
 // HasExecutedBlock reports whether hash is the tip or a valid descendant of it. The
 // block is durable after the next store.Sync on LaneDisk.
 func (c *Chain) HasExecutedBlock(hash types.Hash) bool { return c.candidates[hash] != nil }
+
+// CheckIDs reports whether the held block with hash may repeat an ID that execution has forgotten. Until isKnown,
+// the caller repeats the call. A block that came whole has no attestations, and so never has an answer. It
+// needs none: only a block with a permit is fetched, and a quorum has approved that.
+func (c *Chain) CheckIDs(hash types.Hash) (isRepeated, isKnown bool) {
+	switch held := c.candidates[hash]; {
+	case held == c.publishedTip:
+		return false, true
+	case held.block.Header.Rules().HasKeepers:
+		return false, held.isFiltered
+	default:
+		return c.checkHistory(held)
+	}
+}
 
 // FindBlock returns a held block, or nil. A block that the ledger was restored to is not held.
 func (c *Chain) FindBlock(hash types.Hash) *types.Block {

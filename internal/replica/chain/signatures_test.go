@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/sim"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,7 +27,8 @@ func streamBlock(s *sim.Script, h *sim.Host, block *types.Block) (derived *types
 	}
 	builder := testnet.Must(blocks.Begin(prologue, func(header *types.Header, _ error) { derived = header }))
 	builder.AddLateVotes(block.Votes.LateVotes)
-	builder.AddBatches([]*ledger.Batch{{Bytes: block.Batches[0]}}, func(bool) {})
+	bundles := testchain.AttestByArchiveNodes(s.Network, blocks.Registry(), blocks.Finality().Header.Hash(), block.Batches[0])
+	builder.AddBatches([]*ledger.Batch{{Bytes: block.Batches[0], Bundles: bundles}}, func(bool) {})
 	builder.Finish()
 	s.RunFor(sim.ReactionTime)
 	return derived
@@ -121,5 +123,19 @@ func TestImportRefusesAValidBlockWithAForgedFinalityProof(t *testing.T) {
 	s.Hosts[0].Replica().Chain.Import([]*types.Block{block}, certificates, func(err error) { importErr = err })
 	if s.RunFor(sim.ReactionTime); !errors.Is(importErr, types.ErrInvalidSignature) {
 		t.Errorf("Import returned %v, expected %v", importErr, types.ErrInvalidSignature)
+	}
+}
+
+// A fetched block has no attestations, so its IDs may be old ones.
+func TestOnlyAStreamedBlockPassesTheIDCheck(t *testing.T) {
+	for path, expected := range map[string]bool{"streamed": true, "fetched": false} {
+		s := sim.NewScript(t, sim.Config{})
+		block := buildValidBlock(s)
+		if !blockPaths[path](s, block) {
+			t.Fatalf("the %s block is not held", path)
+		}
+		if isRepeated, isKnown := s.Hosts[0].Replica().Chain.CheckIDs(block.Header.Hash()); isRepeated || isKnown != expected {
+			t.Errorf("CheckIDs of the %s block returned %t and %t, expected false and %t", path, isRepeated, isKnown, expected)
+		}
 	}
 }

@@ -30,8 +30,10 @@ const (
 	LaneExecute
 	// LaneSignatures verifies transactions ahead of their execution.
 	LaneSignatures
-	// LaneIDs looks the IDs of batches and blocks up in the history index.
+	// LaneIDs attests the IDs that the node forwards, and checks the attestations of other keepers.
 	LaneIDs
+	// LaneKeeper attests IDs for peers.
+	LaneKeeper
 	// LaneSlasher owns the vote index.
 	LaneSlasher
 	// LaneUnsolicited verifies votes and evidence under a CPU budget.
@@ -76,6 +78,12 @@ type Env interface {
 	Fail(err error)
 }
 
+// IDIndex is what the replica reads of the history index.
+type IDIndex interface {
+	ledger.KeptIDs
+	ledger.IDHistory
+}
+
 // Context is what every component of one replica shares.
 type Context struct {
 	Env
@@ -89,7 +97,7 @@ type Context struct {
 	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
 	IgnoresKind func(wire.Kind) bool
 	// IDs is the history index. The driver sets it before the first event.
-	IDs ledger.IDHistory
+	IDs IDIndex
 	// ReadSuspendedDuration, unless nil, returns the time since the start that Elapsed omits.
 	ReadSuspendedDuration func() time.Duration
 	// LastBlockBytes is the size of the last finalized block's transactions.

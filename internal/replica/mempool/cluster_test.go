@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
+	"marlowe.example/marrow/internal/replica/keeper"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/resolver"
@@ -28,6 +29,7 @@ var maxForwardedBytes = tuning.NewDefaults(time.Second).Batches.MaxForwardedByte
 
 type testNode struct {
 	*looptest.Node
+	chain        *testchain.Chain
 	table        *peers.Table
 	pool         *Pool
 	broadcaster  *broadcast.Broadcaster
@@ -50,7 +52,7 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 	c := &cluster{Network: looptest.NewNetwork(1, chain.Genesis, chain.Scheme), chain: chain, slot: chain.Genesis.SlotDuration()}
 	c.turn.Schedule = schedule.New(chain.DrawSeed, chain.Ledger.Registry())
 	for _, validator := range c.turn.Set.Validators() {
-		n := &testNode{Node: c.AddNode(validator.Index)}
+		n := &testNode{Node: c.AddNode(validator.Index), chain: chain}
 		n.table = peers.NewTable(n.Context, n.Peer.Instance, peers.Keys{
 			Own: chain.TransportKeys[validator.Index], FindPublicKey: chain.FindTransportKey,
 		})
@@ -60,7 +62,11 @@ func newCluster(editGenesis func(*types.Genesis)) *cluster {
 		n.broadcaster = broadcast.New(n.Context, n.table, chain.TransportKeys[validator.Index])
 		fetches := resolver.New(n.Context, n.table, func() bool { return false })
 		n.batches = batchpool.New(n.Context, broadcast.NewRepairer(n.broadcaster, fetches), chain.Ledger.Registry(), nil)
-		n.pool, n.disseminator = NewPool(n.Context, n.table, n.batches, chain.Tip.Header), NewDisseminator(n.Context, n.table, n.batches)
+		n.Context.IDs = testchain.IDIndex{Chain: chain}
+		keepers := keeper.New(n.Context, keeper.Dependencies{
+			Chain: testchain.Tip{Chain: chain}, Peers: n.table, Resolver: fetches, TransportKey: chain.TransportKeys[validator.Index],
+		})
+		n.pool, n.disseminator = NewPool(n.Context, n.table, n.batches, keepers), NewDisseminator(n.Context, n.table, n.batches)
 		for _, other := range c.nodes {
 			n.table.Add(other.Peer)
 			other.table.Add(n.Peer)
@@ -112,6 +118,7 @@ func (c *cluster) orderBatches() []*ledger.Batch {
 // finalizeView lets the leader build a block for one slot, and enters the next view.
 func (c *cluster) finalizeView() *ledger.Finalized {
 	execution := testnet.Must(c.chain.Ledger.Begin(nil, c.chain.NextSlot(), nil, true))
+	testnet.Must(0, execution.AppendParent(c.chain.Tip.Header.Hash()))
 	var batches [][]byte
 	isFull := false
 	for range partsPerSlot {

@@ -47,7 +47,7 @@ func drawWitnesses(set *types.ValidatorSet, key broadcast.Key) []types.NodeID {
 }
 
 func (d *Disseminator) listWitnesses(batch *broadcast.Batch) []types.NodeID {
-	if len(batch.Bytes) < d.tuning.MinWitnessedBytes {
+	if batch.CountBytes() < d.tuning.MinWitnessedBytes {
 		return nil
 	}
 	return drawWitnesses(d.turn.Set, batch.Key)
@@ -62,8 +62,8 @@ func (d *Disseminator) handleBatch(batch *broadcast.Batch) {
 
 func (d *Disseminator) startDelivery(batch *broadcast.Batch) {
 	if witnesses := d.listWitnesses(batch); witnesses != nil && d.deliveries[batch.Key] == nil {
-		d.deliveries[batch.Key] = &delivery{sizeBytes: len(batch.Bytes), publishedAt: d.ctx.Elapsed(), witnesses: witnesses}
-		d.window.inFlightBytes += len(batch.Bytes)
+		d.deliveries[batch.Key] = &delivery{sizeBytes: batch.CountBytes(), publishedAt: d.ctx.Elapsed(), witnesses: witnesses}
+		d.window.inFlightBytes += batch.CountBytes()
 	}
 }
 

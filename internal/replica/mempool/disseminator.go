@@ -23,9 +23,8 @@ const (
 	maxUrgentBundles = 12
 	// minQueuedBundleBytes makes the limits of the queue bound the number of bundles too.
 	minQueuedBundleBytes = 512
-	// maxSenderLagBlocks is far below the retention of IDs, so that one sender's checked
-	// height cannot void a batch. It also keeps a lagging sender from publishing a settled ID
-	// that was signed again so much later that the bytes outlive the ID's retention.
+	// maxSenderLagBlocks is far below the lifetime of an attestation. Before Rules.HasKeepers, it
+	// keeps one sender's checked height from voiding a batch.
 	maxSenderLagBlocks = 8
 )
 
@@ -36,7 +35,7 @@ type queuedBundle struct {
 	expiresAt time.Duration
 }
 
-func (b *queuedBundle) getQueuedBytes() int { return max(len(b.Bytes), minQueuedBundleBytes) }
+func (b *queuedBundle) getQueuedBytes() int { return max(b.CountBytes(), minQueuedBundleBytes) }
 
 // Disseminator verifies the bundles that ingress nodes forward, and sends them to all
 // validators in batches. It is fair between senders, and stops while its earlier batches
@@ -98,15 +97,18 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	shareBytes, previousCount, droppedBytes := d.tuning.MaxQueuedBytes/len(d.turn.Set.Validators()), d.queue.Len(), 0
 	timeout := time.Duration(message.timeoutMillis) * time.Millisecond
 	expiresAt := d.ctx.Elapsed() + timeout
-	for _, received := range message.bundles {
+	for index, received := range message.bundles {
 		usedBytes := d.senderBytes[sender.Node]
 		if len(received.transactions) == 0 || usedBytes >= 2*d.tuning.MaxForwardedBytes || (d.sizeBytes >= d.tuning.MaxQueuedBytes && usedBytes >= shareBytes) {
 			droppedBytes += len(received.transactions)
 			continue
 		}
 		content := &ledger.Batch{Bytes: received.transactions, CheckedHeight: message.checkedHeight, Sender: sender.Node}
+		if records := message.records.Bundles; len(records) > 0 && d.turn.GetNextRules().HasKeepers {
+			content.Bundles = records[index : index+1]
+		}
 		if d.peers.IsOwnInstance(sender) {
-			content.MarkVerified() // Ingress has verified it.
+			content.MarkVerified() // Ingress has verified the transactions, and the collection their attestations.
 		}
 		bundle := queuedBundle{Batch: content, sender: sender, sequence: received.sequence, expiresAt: expiresAt}
 		d.queue.Push(sender.Node, bundle)
@@ -166,7 +168,7 @@ func (d *Disseminator) startRound() {
 		if d.addQueuedBytes(sender, -bundle.getQueuedBytes()); d.ctx.IsBlocked(sender) || d.ctx.Elapsed() > bundle.expiresAt {
 			continue
 		}
-		if bundles, limitBytes = append(bundles, bundle), limitBytes-len(bundle.Bytes); !bundle.IsVerified() {
+		if bundles, limitBytes = append(bundles, bundle), limitBytes-bundle.CountBytes(); !bundle.IsVerified() {
 			unverified = append(unverified, bundle.Batch)
 		}
 	}
@@ -185,27 +187,6 @@ func (d *Disseminator) startRound() {
 			d.isVerifying = false
 			d.startRound()
 		})
-	})
-}
-
-// dropRepeatedIDs removes the bundles with an ID that execution has forgotten, or soon will. No leader
-// would order their batch, which has other senders' bundles too. Without the old IDs it removes none.
-func (d *Disseminator) dropRepeatedIDs(bundles []queuedBundle, done func(remaining []queuedBundle)) {
-	height, history := d.batches.GetLeadIDCheckHeight(), d.ctx.IDs
-	if height == 0 || !history.HasIDsBelow(height) {
-		done(bundles)
-		return
-	}
-	contents := make([]*ledger.Batch, len(bundles))
-	for index, bundle := range bundles {
-		contents[index] = bundle.Batch
-	}
-	var err error
-	d.ctx.Run(loop.LaneIDs, func() { err = ledger.LookUpIDs(history, contents, height) }, func() {
-		// publishRound blocks the sender of an unverified bundle.
-		done(slices.DeleteFunc(bundles, func(bundle queuedBundle) bool {
-			return err == nil && bundle.IsVerified() && !bundle.IsUnusedBelow(height)
-		}))
 	})
 }
 
@@ -237,8 +218,8 @@ func (d *Disseminator) publishRound(bundles []queuedBundle) {
 	replies := map[wire.Peer]acknowledgments{}
 	for len(bundles) > 0 && d.isEligible() {
 		parts := []*ledger.Batch{bundles[0].Batch}
-		for sizeBytes := len(parts[0].Bytes); len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
-			if sizeBytes += len(bundles[len(parts)].Bytes); sizeBytes > batchBytes {
+		for sizeBytes := parts[0].CountBytes(); len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
+			if sizeBytes += bundles[len(parts)].CountBytes(); sizeBytes > batchBytes {
 				break
 			}
 		}

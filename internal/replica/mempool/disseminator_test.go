@@ -16,16 +16,23 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func encodeBundle(transactions []byte) []byte {
-	return codec.Encode(&forwarded{timeoutMillis: math.MaxUint32, bundles: []forwardedBundle{{transactions: transactions}}})
+func (c *cluster) buildForwarded(transactions []byte) *forwarded {
+	return &forwarded{
+		timeoutMillis: math.MaxUint32, bundles: []forwardedBundle{{transactions: transactions}},
+		records: ledger.BundleList{Bundles: c.chain.NewAttestedBatch(transactions).Bundles},
+	}
+}
+
+func (c *cluster) encodeBundle(transactions []byte) []byte {
+	return codec.Encode(c.buildForwarded(transactions))
 }
 
 func (c *cluster) deliverBundle(sender *testNode, transactions []byte) {
-	testnet.Must(0, c.getDisseminator().Context.Dispatch(sender.Peer, wire.KindTransactions, encodeBundle(transactions)))
+	testnet.Must(0, c.getDisseminator().Context.Dispatch(sender.Peer, wire.KindTransactions, c.encodeBundle(transactions)))
 }
 
 func (n *testNode) publishUnchecked(height uint64, transactions []byte) broadcast.Key {
-	return n.broadcaster.PublishBatch(height, []*ledger.Batch{{Bytes: transactions}}, broadcast.ShapeDirect).Key
+	return n.broadcaster.PublishBatch(height, []*ledger.Batch{n.chain.NewAttestedBatch(transactions)}, broadcast.ShapeDirect).Key
 }
 
 func (c *cluster) getNonLeader(offset int) *testNode {
@@ -110,7 +117,7 @@ func TestForgedBatchIsNotOrderedAndBlocksOnlyItsSender(t *testing.T) {
 
 func FuzzForwardedTransactions(f *testing.F) {
 	c := newCluster(nil)
-	valid := encodeBundle(slices.Concat(c.signTransfers(0, 2).Bytes, c.signOperation(1, 0).Bytes))
+	valid := c.encodeBundle(slices.Concat(c.signTransfers(0, 2).Bytes, c.signOperation(1, 0).Bytes))
 	f.Add(valid)
 	f.Add(valid[:len(valid)-1])
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -144,9 +151,30 @@ func TestFinalizedBatchCannotBeReplayed(t *testing.T) {
 
 func TestDisseminatorDiscardsABundleAfterItsTimeout(t *testing.T) {
 	c := newCluster(nil)
-	expired := &forwarded{timeoutMillis: 1, bundles: []forwardedBundle{{transactions: c.signTransfers(0, 1).Bytes}}}
+	expired := c.buildForwarded(c.signTransfers(0, 1).Bytes)
+	expired.timeoutMillis = 1
 	testnet.Must(0, c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, codec.Encode(expired)))
 	timely := c.signTransfers(1, 1)
 	c.deliverBundle(c.getIngress(2), timely.Bytes)
 	c.checkOnlyID(t, timely)
+}
+
+// The previous release cannot decode a batch with bundles.
+func TestDisseminatorPublishesNoAttestationInVersion4(t *testing.T) {
+	c := newCluster(func(genesis *types.Genesis) { genesis.Version = 4 })
+	transaction := c.signTransfers(0, 1)
+	message := c.buildForwarded(transaction.Bytes)
+	message.records.Bundles = []ledger.Bundle{{TransactionCount: 1}}
+	testnet.Must(0, c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, codec.Encode(message)))
+	c.checkOnlyID(t, transaction)
+}
+
+func TestInvalidAttestationBlocksOnlyItsSender(t *testing.T) {
+	c := newCluster(nil)
+	forged, valid := c.buildForwarded(c.signTransfers(0, 1).Bytes), c.signTransfers(1, 1)
+	forged.records.Bundles[0].Attestations[0].Signature[40]++
+	testnet.Must(0, c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, codec.Encode(forged)))
+	c.deliverBundle(c.getIngress(2), valid.Bytes)
+	c.Schedule(c.slot/2, func() { c.deliverBundle(c.getIngress(1), c.signTransfers(0, 1).Bytes) })
+	c.checkOnlyID(t, valid)
 }

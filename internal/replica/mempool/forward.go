@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/fairqueue"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -24,6 +25,9 @@ const (
 
 // bundle is forwarded transactions, until a block resolves them or they are lost.
 type bundle struct {
+	bundleKey
+	// attested has the attestations once they suffice.
+	attested     ledger.Bundle
 	sequence     uint64
 	entries      []*entry
 	sizeBytes    int
@@ -31,7 +35,7 @@ type bundle struct {
 	// key is that of the batch, if isAcknowledged.
 	key            broadcast.Key
 	isAcknowledged bool
-	// changedAt is when the bundle was sent or acknowledged.
+	// changedAt is when the bundle was built, sent or acknowledged.
 	changedAt time.Duration
 	// timeout is for how long the disseminator keeps the bundle.
 	timeout          time.Duration
@@ -91,8 +95,12 @@ func (p *Pool) scheduleForwarding() {
 	if disseminator != p.turn.Leader {
 		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
 	}
-	delay := p.tuning.CollectionDelay
-	switch remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - margin; {
+	delay, remaining := p.tuning.CollectionDelay, getTimeUntilSeal(p.ctx, p.peers, p.turn)-pathDelay-margin
+	// What needs no other keeper can still follow in a later message.
+	if attestationDelay := p.keepers.EstimateDelay(); remaining >= attestationDelay {
+		remaining -= attestationDelay
+	}
+	switch {
 	case remaining > 3*margin:
 		delay = min(delay, remaining-margin-time.Duration(p.ctx.Random().Int64N(int64(2*margin))))
 	case remaining >= 0:
@@ -140,9 +148,10 @@ func (p *Pool) forwardTransactions() {
 // getForwardableBytes always admits one bundle in total, so that a light load never waits for the window.
 func (p *Pool) getForwardableBytes() int {
 	bundleBytes, inFlightBytes := p.tuning.BundleBytes, p.window.inFlightBytes
+	unsentBytes, timelyBytes := p.countUnsentBundleBytes()
 	freeBytes := p.window.getFreeBytes(p.tuning.MinForwardedBytes/len(p.turn.Set.Validators()), bundleBytes)
 	maxBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4)
-	return min(max(freeBytes, bundleBytes-inFlightBytes), maxBytes-inFlightBytes)
+	return min(max(freeBytes, bundleBytes-inFlightBytes)-timelyBytes, maxBytes-inFlightBytes-unsentBytes)
 }
 
 // forwardUnsent sends as much as the window allows.
@@ -151,21 +160,19 @@ func (p *Pool) forwardUnsent() {
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
 		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
 	}
-	var added []*bundle
+	var taken []*entry
 	for limitBytes > 0 {
 		next := p.takeUnsent()
 		if next == nil {
 			break
 		}
-		sizeBytes := len(next.transaction.Bytes)
-		if len(added) == 0 || added[len(added)-1].sizeBytes+sizeBytes > p.tuning.BundleBytes {
-			added = append(added, &bundle{})
-		}
-		last := added[len(added)-1]
-		last.entries, last.sizeBytes, limitBytes = append(last.entries, next), last.sizeBytes+sizeBytes, limitBytes-sizeBytes
+		taken, limitBytes = append(taken, next), limitBytes-len(next.transaction.Bytes)
 	}
-	if len(added) > 0 {
-		p.sendBundles(added)
+	if len(taken) > 0 {
+		p.attestBundles(p.buildBundles(taken))
+	}
+	if len(p.unsent) > 0 && len(p.unsentBundles) > 0 {
+		p.sendTimer.RunBy(p.ctx.Elapsed() + p.keepers.GetHedgeDelay()) // A late bundle leaves the window.
 	}
 	p.Quota.setBlocked(len(p.unsent) > 0)
 }
@@ -175,6 +182,7 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 	timeout := p.computeTimeout(hasBacklog)
 	p.prefersSelf = false
 	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds()), hasBacklog: hasBacklog}
+	message.records.Bundles = listBundleRecords(bundles)
 	for _, sent := range bundles {
 		p.lastSequence++
 		sent.sequence, sent.disseminator, sent.changedAt, sent.timeout = p.lastSequence, disseminator, p.ctx.Elapsed(), timeout

@@ -102,7 +102,7 @@ func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
 func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
 	c := newCluster(limitBlockTransfers)
 	busy := c.nodes[0]
-	if err := c.addBacklog(busy, 0, 2*maxForwardedBytes); err != nil {
+	if err := c.addBacklog(busy, 0, 5*maxForwardedBytes/2); err != nil {
 		t.Fatal(err)
 	}
 	for range 6 {

@@ -1,7 +1,10 @@
 package mempool
 
 import (
+	"fmt"
+
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/types"
 )
@@ -30,6 +33,8 @@ type forwarded struct {
 	// hasBacklog says that further transactions wait for the acknowledgment.
 	hasBacklog bool
 	bundles    []forwardedBundle
+	// records has one element for each of bundles, or none. It is encoded only if it has any.
+	records ledger.BundleList
 }
 
 func (f *forwarded) Code(c *codec.Coder) {
@@ -42,6 +47,11 @@ func (f *forwarded) Code(c *codec.Coder) {
 	c.Uint32(&timeoutAndFlag)
 	f.timeoutMillis, f.hasBacklog = timeoutAndFlag&^1, timeoutAndFlag&1 == 1
 	codec.Slice(c, &f.bundles, maxBundlesPerMessage)
+	if c.HasInput() || len(f.records.Bundles) > 0 {
+		if f.records.Code(c); len(f.records.Bundles) != len(f.bundles) {
+			c.Fail(fmt.Errorf("message has %d records for %d bundles", len(f.records.Bundles), len(f.bundles)))
+		}
+	}
 }
 
 // acknowledgment names the batch in which a disseminator has sent a bundle.

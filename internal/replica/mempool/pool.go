@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/internal/base/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
+	"marlowe.example/marrow/internal/replica/keeper"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
@@ -23,6 +24,7 @@ import (
 var (
 	ErrFull       = errors.New("the node has too many pending transactions")
 	ErrExpired    = errors.New("a finalized block's time has passed the transaction's expiry")
+	ErrNoKeeper   = errors.New("neither a node of the member nor a majority of the archive nodes attests its IDs")
 	ErrStaleCheck = errors.New("a block was finalized after the IDs were checked")
 )
 
@@ -43,6 +45,9 @@ type entry struct {
 	exceedsIDRetention bool
 	// isRefused means that the ledger no longer accepts the transaction. It is then in no bundle, but isSent.
 	isRefused bool
+	// lacksKeeper means that the last collection of attestations for the transaction has failed.
+	lacksKeeper bool
+	isolation   isolation
 }
 
 func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
@@ -64,16 +69,18 @@ type Pool struct {
 
 	batches *batchpool.Pool
 	forwarding
+	attesting
 }
 
-// NewPool returns an empty pool for a chain whose finalized block is tip.
-func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, tip types.Header) *Pool {
+// NewPool returns an empty pool for the chain of keepers.
+func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, keepers *keeper.Keeper) *Pool {
 	p := &Pool{
 		Quota: newQuota(ctx, batches.GetBusyDuration),
-		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: tip,
+		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
 		entriesByID: map[types.IDDigest][]*entry{}, forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
+	p.keepers, p.flushTimer, p.retryTimer = keepers, loop.NewTrigger(ctx, p.flushBundles), loop.NewTrigger(ctx, p.retryUnattested)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
 	return p
 }
@@ -114,6 +121,9 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 			return ErrFull
 		}
 		added.ids = append(added.ids, id)
+	}
+	if p.isWaitingForKeeper(added.member) && p.keepers.Chain.Registry().NeedsKeeper(&transaction) {
+		return ErrNoKeeper
 	}
 	if !p.reserveBytes(added) {
 		return ErrFull
@@ -170,7 +180,7 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 		if pending.addedAt > deadline {
 			break
 		}
-		if !pending.isRefused && !ledger.CountsAsOperation(&pending.transaction) {
+		if !pending.isRefused && !pending.lacksKeeper && !ledger.CountsAsOperation(&pending.transaction) {
 			sizeBytes += len(pending.transaction.Bytes)
 		}
 	}
@@ -199,6 +209,7 @@ func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 }
 
 func (p *Pool) release(released *entry) {
+	p.setLacksKeeper(released, false)
 	if released.unresolvedCount > 0 {
 		released.unresolvedCount = 0
 		for _, id := range released.ids {

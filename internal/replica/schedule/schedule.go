@@ -57,6 +57,9 @@ func New(drawSeed types.Hash, registry *ledger.Registry) *Schedule {
 // Registry returns the registry from which the schedule is drawn.
 func (s *Schedule) Registry() *ledger.Registry { return s.registry }
 
+// GetNextRules returns the rules of the block after the finalized one.
+func (s *Schedule) GetNextRules() *types.Rules { return s.registry.NextVersion().Rules() }
+
 func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
 	return registry.Height >= absenceBlockCount && registry.Height-registry.Participation[index].LastVoteHeight >= absenceBlockCount
 }

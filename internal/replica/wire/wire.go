@@ -90,6 +90,8 @@ const (
 	KindIDNotice
 	KindForkSuspicion
 	KindIncarnation
+	KindAttestationRequest
+	KindAttestationResponse
 	KindCount
 )
 
@@ -114,6 +116,9 @@ var kinds = [KindCount]struct {
 	KindCandidatePieceResponse: {"candidate_piece_response", PriorityBlock, maxProofBytes},
 	KindPieceRequest:           {"piece_request", PriorityConsensus, maxControlBytes},
 	KindPieceResponse:          {"piece_response", PriorityBackground, maxProofBytes},
+
+	KindAttestationRequest:  {"attestation_request", PriorityBlock, maxProofBytes},
+	KindAttestationResponse: {"attestation_response", PriorityConsensus, maxControlBytes},
 
 	KindPresence:          {"presence", PriorityConsensus, maxControlBytes},
 	KindProposal:          {"proposal", PriorityConsensus, maxProofBytes},

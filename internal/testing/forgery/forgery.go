@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/testing/testnet/testbundle"
 	"marlowe.example/marrow/types"
 )
 
@@ -36,6 +37,10 @@ func (l Leader) StreamBlock(header *types.Header, prologue *chain.Prologue, batc
 	stream.PublishSegment(codec.Encode(prologue), broadcast.ShapeDirect)
 	for _, batch := range batches {
 		content := &ledger.Batch{Bytes: batch, CheckedHeight: header.Height - 1}
+		if l.Turn.GetNextRules().HasKeepers {
+			bundle := testbundle.Sign(ctx.GenesisHash, header.ParentHash, batch, ledger.ScopeOwnMember, l.TransportKey)
+			content.Bundles = []ledger.Bundle{bundle}
+		}
 		published := stream.PublishBatch(header.Height-1, []*ledger.Batch{content}, broadcast.ShapeDirect)
 		stream.PublishSegment(codec.Encode(&pipeline.Part{Batches: []broadcast.Key{published.Key}}), broadcast.ShapeDirect)
 	}
@@ -73,7 +78,9 @@ func (l Leader) BuildForgedBlock(done func(header *types.Header, prologue *chain
 // the check would derive from the returned batch.
 func (l Leader) addForgedTransfer(header *types.Header, prologue *chain.Prologue) ([]byte, error) {
 	ctx := l.Replica.Context
-	victim := ctx.Genesis.Members[0]
+	// The leader's attestation counts only for its own member.
+	registry := l.Replica.Ledger.Registry()
+	victim := registry.FindMember(registry.FindNodeMember(l.Turn.Leader))
 	transfer := types.Transfer{
 		ID: fmt.Sprint("forged-", header.View), From: types.Account{Member: victim.Name}, To: types.Account{Member: types.TreasuryMember}, Amount: 1,
 	}

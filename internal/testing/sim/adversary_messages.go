@@ -115,6 +115,8 @@ func (a *adversary) buildRequest(kind wire.Kind, height uint64) []byte {
 		return encodeFields(hash, height, uint32(1), uint16(0), a.getDictionary().ID)
 	case wire.KindLookupRequest:
 		return encodeFields(uint8(0), height, height, uint32(1), types.IDDigest(hash[:]))
+	case wire.KindAttestationRequest:
+		return encodeFields(height, hash, uint8(a.random.IntN(2)), uint32(1), types.IDDigest(hash[:]))
 	case wire.KindVoteCheckRequest:
 		return encodeFields(a.drawStrayVotes())
 	}

@@ -121,5 +121,7 @@ func (c *Cluster) repeatDecidedRequest() {
 func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c.sendRequest) }
 
 func (c *Cluster) hasPendingRequest() bool {
-	return slices.ContainsFunc(c.requests, func(submitted *request) bool { return c.history.outcomeHeights[submitted.id] == 0 })
+	return slices.ContainsFunc(c.requests, func(submitted *request) bool {
+		return c.history.outcomeHeights[submitted.id] == 0 && !c.hasLostKeepers(submitted.getMember())
+	})
 }

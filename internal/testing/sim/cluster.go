@@ -35,6 +35,8 @@ type Config struct {
 	// GenesisVersion and UnbondingBlocks default to the defaults of genesis.
 	GenesisVersion  uint32
 	UnbondingBlocks uint64
+	// MaxVersion, unless zero, is what every host signals, so that the cluster stays below the newest version.
+	MaxVersion types.ProtocolVersion
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
 	// MinHubCount, unless zero, and with it EagerMeshDeadline replace the tuning values, so that a

@@ -36,7 +36,8 @@ func startFaultyDisseminator(t *testing.T) *faultyDisseminator {
 func (d *faultyDisseminator) publishCopies(copyCount int) {
 	d.batchCount++
 	transactions := bytes.Repeat(d.SignTransfer(3, 1, "repeated", 1, d.Registry().Slot), copyCount)
-	d.broadcaster.PublishBatch(d.host.Height(), []*ledger.Batch{{Bytes: transactions, CheckedHeight: d.batchCount}}, broadcast.ShapeDirect)
+	batch := d.host.attestBatch(&ledger.Batch{Bytes: transactions, CheckedHeight: d.batchCount})
+	d.broadcaster.PublishBatch(d.host.Height(), []*ledger.Batch{batch}, broadcast.ShapeDirect)
 }
 
 func (d *faultyDisseminator) checkLeaderFinalizes(t *testing.T) {

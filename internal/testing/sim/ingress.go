@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -134,7 +135,7 @@ func (h *Host) findOutcomeHeight(id types.IDDigest, lastHeight uint64) uint64 {
 	return 0
 }
 
-// modeledIDs is the ledger.IDHistory of a cluster with Hardware, whose hosts have no history index.
+// modeledIDs is the loop.IDIndex of a cluster with Hardware, whose hosts have no history index.
 type modeledIDs struct{ host *Host }
 
 func (modeledIDs) HasIDsBelow(uint64) bool { return true }
@@ -145,6 +146,14 @@ func (m modeledIDs) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 		heights[index] = cmp.Or(m.host.findOutcomeHeight(id, tipHeight), tipHeight+1)
 	}
 	return heights, nil
+}
+
+func (m modeledIDs) FindKeptIDs(_ string, ids []types.IDDigest) ([]uint64, uint64, error) {
+	heights, tipHeight := make([]uint64, len(ids)), m.host.Height()
+	for index, id := range ids {
+		heights[index] = cmp.Or(m.host.findOutcomeHeight(id, tipHeight), math.MaxUint64)
+	}
+	return heights, tipHeight, nil
 }
 
 // submitRequest checks the answer of the host's ingress, and reports whether that
@@ -213,7 +222,7 @@ func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) (
 
 // serveLookup lets a Byzantine host vary its reply or deny every outcome, while faulty stake is below a third.
 func (h *Host) serveLookup(request []byte) []byte {
-	if h.isCorrect() || slices.Contains(h.cluster.config.Exempt, PropertyAgreement) {
+	if h.isCorrect() || slices.Contains(h.cluster.config.Exempt, PropertyAgreement) || h.cluster.trustsAnswer(request) {
 		return h.process.ingress.ServeLookup(request)
 	}
 	if a := h.process.adversary; a.hasBehavior(VaryMessages) {

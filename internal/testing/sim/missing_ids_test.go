@@ -12,7 +12,7 @@ import (
 
 // startWithMissingIDs returns ten validators, of which host 4 lacks the old IDs until undo is called.
 func startWithMissingIDs(t *testing.T, byzantine types.Bitmap) (s *Script, undo func()) {
-	s = NewScript(t, Config{Stakes: EqualStakes(10), Byzantine: byzantine, Exempt: []Property{PropertyLiveness}})
+	s = NewScript(t, selectVersion4(Config{Stakes: EqualStakes(10), Byzantine: byzantine, Exempt: []Property{PropertyLiveness}}))
 	s.forgetInvoice(0)
 	return s, replaceIDs(missingIDs{}, s.Hosts[4])
 }

@@ -91,7 +91,8 @@ func (p *process) openReplica() {
 		TransportKey: c.TransportKeys[h.Node], ValidatorKey: recordingSigner{Signer: c.Signers[h.Node], process: p},
 		FS: p.wrapFS(disk), Directory: directory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath}, HaltMarkerPaths: []string{digestPath},
 		Checkpoint:     checkpointfile.File{FS: p.wrapFS(h.home), Path: checkpointPath},
-		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole, Tuning: c.buildTuning(), IsDataCopied: h.IsDataCopied,
+		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole, Tuning: c.buildTuning(),
+		MaxVersion: c.config.MaxVersion, IsDataCopied: h.IsDataCopied,
 	})
 	if err == nil && c.config.Hardware == nil {
 		err = p.openIngress()

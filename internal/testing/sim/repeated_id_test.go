@@ -6,12 +6,18 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
+
+// selectVersion4 keeps a cluster under Rules.ChecksForgottenIDs.
+func selectVersion4(config Config) Config {
+	config.GenesisVersion, config.MaxVersion = 4, 4
+	return config
+}
 
 // emptyIDs makes a host pass every ID, as a disseminator, a leader and a voter.
 type emptyIDs struct{}
@@ -20,6 +26,11 @@ func (emptyIDs) HasIDsBelow(uint64) bool { return true }
 
 func (emptyIDs) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 	return slices.Repeat([]uint64{math.MaxUint64}, len(ids)), nil
+}
+
+func (e emptyIDs) FindKeptIDs(_ string, ids []types.IDDigest) ([]uint64, uint64, error) {
+	heights, err := e.FindUsedHeights(ids)
+	return heights, math.MaxUint64, err
 }
 
 // missingIDs is a history index that has no IDs yet.
@@ -31,8 +42,12 @@ func (missingIDs) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 	return slices.Repeat([]uint64{1}, len(ids)), nil
 }
 
+func (missingIDs) FindKeptIDs(_ string, ids []types.IDDigest) ([]uint64, uint64, error) {
+	return slices.Repeat([]uint64{math.MaxUint64}, len(ids)), 0, nil
+}
+
 // replaceIDs gives hosts another history index until undo is called.
-func replaceIDs(ids ledger.IDHistory, hosts ...*Host) (undo func()) {
+func replaceIDs(ids loop.IDIndex, hosts ...*Host) (undo func()) {
 	for _, h := range hosts {
 		h.Replica().Context.IDs = ids
 	}
@@ -58,7 +73,15 @@ func (s *Script) forgetInvoice(earlySlots uint64) {
 // The cluster reports a second outcome of an ID. The repeats begin before execution forgets it, and go on after.
 func TestIDThatBypassesIngressIsNotPaidTwiceAndDelaysNothing(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{})
+	for name, config := range map[string]Config{"version 4": selectVersion4(Config{}), "keepers": {}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkIDThatBypassesIngress(t, NewScript(t, config))
+		})
+	}
+}
+
+func checkIDThatBypassesIngress(t *testing.T, s *Script) {
 	s.forgetInvoice(10)
 	const blockCount = 30
 	firstView, firstHeight := s.Hosts[1].View(), s.Hosts[1].Height()
@@ -82,7 +105,7 @@ func TestIDThatBypassesIngressIsNotPaidTwiceAndDelaysNothing(t *testing.T) {
 
 func TestDishonestDisseminatorAndLeaderPayNoIDTwice(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{Stakes: []uint64{30, 24, 23, 23}, Byzantine: types.NewBitmap(0)})
+	s := NewScript(t, selectVersion4(Config{Stakes: []uint64{30, 24, 23, 23}, Byzantine: types.NewBitmap(0)}))
 	s.forgetInvoice(0)
 	dishonest, witness := s.Hosts[0], s.Hosts[1]
 	replaceIDs(emptyIDs{}, dishonest)
@@ -108,7 +131,7 @@ func TestDishonestDisseminatorAndLeaderPayNoIDTwice(t *testing.T) {
 
 func TestValidatorsWithoutTheOldIDsApproveNoPayment(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{Byzantine: types.NewBitmap(0), Exempt: []Property{PropertyLiveness}})
+	s := NewScript(t, selectVersion4(Config{Byzantine: types.NewBitmap(0), Exempt: []Property{PropertyLiveness}}))
 	s.forgetInvoice(0)
 	replaceIDs(emptyIDs{}, s.Hosts[0])
 	undo := replaceIDs(missingIDs{}, s.Hosts[1:3]...)
@@ -127,7 +150,7 @@ func TestValidatorsWithoutTheOldIDsApproveNoPayment(t *testing.T) {
 
 func TestValidatorWithoutTheOldIDsIsNotActivated(t *testing.T) {
 	t.Parallel()
-	s := NewScript(t, Config{})
+	s := NewScript(t, selectVersion4(Config{}))
 	s.forgetInvoice(0)
 	added := s.AddHost(s.registerValidator(0, s.Genesis.MinDeposit))
 	added.Start()
@@ -161,22 +184,20 @@ func TestVersion4WaitsForTheOldIDs(t *testing.T) {
 	s.WaitWithin(8*Slot, "version 4", func() bool { return s.Registry().Version >= 4 })
 }
 
-// Promise 5 asks for the outcome here. Two validators cannot tell the new ID from an old one.
 func TestConnectedQuorumWithoutTheOldIDsSettlesAPayment(t *testing.T) {
-	knownissue.ExpectFailure(t, "Payments wait for validators to copy old IDs.", "no outcome of the new ID within", func(t *testing.T) {
-		s := NewScript(t, Config{})
-		s.forgetInvoice(0)
-		replaceIDs(missingIDs{}, s.Hosts[:2]...)
-		added := s.signInvoice("new")
-		s.Hosts[3].submitRequest(added)
-		s.WaitWithin(12*Slot, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
-	})
+	t.Parallel()
+	s := NewScript(t, Config{})
+	s.forgetInvoice(0)
+	replaceIDs(missingIDs{}, s.Hosts[0], s.Hosts[2], s.Hosts[3])
+	added := s.signInvoice("new")
+	s.Hosts[3].submitRequest(added)
+	s.WaitWithin(normalWait, "outcome of the new ID", func() bool { return s.history.usedIDs[added.id] })
 }
 
 // The IDs of pruned blocks have no proof, so a node takes them only from a third of the stake.
 func TestPrunedIDsAreCopiedFromAQuarterOfTheStake(t *testing.T) {
-	knownissue.ExpectFailure(t, "Payments wait for validators to copy old IDs.", "no copy of all IDs within", func(t *testing.T) {
-		s := NewScript(t, Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }})
+	knownissue.ExpectFailure(t, "In version 4, payments wait for validators to copy old IDs.", "no copy of all IDs within", func(t *testing.T) {
+		s := NewScript(t, selectVersion4(Config{SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }}))
 		s.SubmitTransfer()
 		s.RunFor(80 * Slot)
 		for _, h := range s.Hosts[1:] {

@@ -143,7 +143,7 @@ func TestIDsOutlastTheArchiveAndEveryDisk(t *testing.T) {
 func TestArchiveEndsTheRefusalsOfNodesThatCouldNotCopyItsIDs(t *testing.T) {
 	t.Parallel()
 	s := replaceDisksWithoutTheArchive(t, true)
-	host, added := s.Hosts[0], parseRequest(s.SignTransfer(1, 2, "new", 1, s.Registry().Slot))
+	host, added := s.Hosts[0], parseRequest(s.SignTransfer(0, 2, "new", 1, s.Registry().Slot))
 	host.submitRequest(added)
 	if s.RunFor(4 * Slot); s.history.usedIDs[added.id] {
 		t.Fatal("a node admitted an ID that no node could check")

@@ -197,7 +197,7 @@ func (s *scenario) checkOutcome() {
 	// Recovery can depend on a Byzantine validator that never replies, until the operators confirm their disks.
 	canFinalize := func() bool { return s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) }
 	if s.mode == ModeBeyond || s.RunUntil(convergenceTimeout, canFinalize) {
-		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) {
+		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) && !s.hasRequestWithoutKeepers() {
 			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
 		}
 		if s.CheckConvergence(); s.mode == ModeWithin && len(s.Violations) == 0 {

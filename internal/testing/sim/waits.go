@@ -33,7 +33,7 @@ func (c *Cluster) submitTimedTransfer(h *Host, signed []byte, deadline time.Dura
 	submitted, p := parseRequest(signed), h.process // The process can crash while it adds the transaction.
 	if !h.addTransaction(submitted) {
 		c.recordEvent("refused_transfer", h)
-		return true
+		return p.isStopped || c.hasKeeper(submitted.getMember(), h)
 	}
 	c.recordEvent("timed_transfer", h, len(signed))
 	c.timedTransfers = append(c.timedTransfers, timedTransfer{submitted, p, c.liveness.clock, deadline})
@@ -52,9 +52,14 @@ func (p *process) readmitTimedTransfers() {
 }
 
 func (c *Cluster) checkWaits() {
+	for index, t := range c.timedTransfers {
+		if !t.process.isStopped && !c.hasKeeper(t.getMember(), t.process.host) {
+			c.timedTransfers[index].acceptedAt = c.liveness.clock
+		}
+	}
 	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
 		isExpired := c.Genesis.SlotEnd(c.Registry().Slot).After(t.transaction.Expiry)
-		if c.history.usedIDs[t.id] || t.process.isStopped || isExpired {
+		if c.history.usedIDs[t.id] || t.process.isStopped || isExpired || c.hasLostKeepers(t.getMember()) {
 			return true
 		}
 		h, since := t.process.host, c.liveness.clock-t.deadline

@@ -33,12 +33,13 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	p.clearOrder()
 	p.openView, p.openedAt = p.turn.View, p.ctx.Elapsed()
 	p.removeBatches(func(batch *Batch) bool {
-		return batch.lastView != 0 && batch.lastView < p.turn.View && !consumed[batch.Hash()]
+		_, isConsumed := batch.FindHashIn(consumed)
+		return batch.lastView != 0 && batch.lastView < p.turn.View && !isConsumed
 	})
 	for _, batch := range p.batches {
-		switch {
+		switch _, isConsumed := batch.FindHashIn(consumed); {
 		case !batch.IsPending():
-		case consumed[batch.Hash()]:
+		case isConsumed:
 			p.setState(batch, stateOrdered)
 		default:
 			p.setState(batch, stateUnordered)
@@ -120,7 +121,7 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered 
 // is exempt, because correct disseminators publish small batches in each of its slots.
 func (p *Pool) isCountedAsSmall(batch *Batch) bool {
 	maxAge := time.Duration(p.tip.Height-batch.arrivalHeight+stallSlots) * p.ctx.Slot
-	return len(batch.Bytes) < batch.GetChargedBytes() && p.ctx.Elapsed()-batch.waitingSince <= maxAge
+	return batch.CountBytes() < batch.GetChargedBytes() && p.ctx.Elapsed()-batch.waitingSince <= maxAge
 }
 
 func sumCounts(counts map[types.NodeID]int) (totalCount int) {
@@ -182,7 +183,7 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 		if !isDue || batch.state != stateUnordered || !p.hasNewIDs(batch) || now-batch.waitingSince < minAge {
 			continue
 		}
-		if sizeBytes := listedBytes[batch.Sender] + len(batch.Bytes); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {
+		if sizeBytes := listedBytes[batch.Sender] + batch.CountBytes(); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {
 			overdue, listedBytes[batch.Sender] = append(overdue, batch), sizeBytes
 		}
 	}

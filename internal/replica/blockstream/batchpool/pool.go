@@ -169,7 +169,8 @@ func (p *Pool) AdmitBatch(received broadcast.Batch, isNamed bool) bool {
 	isExcess := !p.HasCapacity(received.Sender, received.Height)
 	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.
-	isFinal = isFinal || (received.Height < p.tip.Height && p.tipHashes[received.Hash()])
+	_, isInTip := received.FindHashIn(p.tipHashes)
+	isFinal = isFinal || (received.Height < p.tip.Height && isInTip)
 	if (isExcess || isFinal) && !isNamed {
 		return false
 	}
@@ -282,19 +283,25 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	})
 	for _, batch := range p.batches {
 		// An unordered batch of a later height repeats transactions that the block has skipped.
-		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && p.tipHashes[batch.Hash()] {
+		hash, isInTip := batch.FindHashIn(p.tipHashes)
+		if (batch.state == stateOrdered || batch.Height < p.tip.Height) && isInTip {
 			p.setState(batch, stateFinal)
 			p.finalHeights[batch.Key] = batch.Height
 			// Repeated transactions cost their sender nothing, so they must not earn an allowance.
-			if !isCounted[batch.Hash()] {
-				senderBytes[batch.Sender] += len(batch.Bytes) - finalized.Result.SkippedBytes[batch.Hash()]
-				isCounted[batch.Hash()] = true
+			if !isCounted[hash] {
+				senderBytes[batch.Sender] += batch.countIncludedBytes(finalized.Result.SkippedBytes[hash])
+				isCounted[hash] = true
 			}
 		}
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
 	p.notifier.RunSoon()
+}
+
+// countIncludedBytes adds the attestations in proportion to the transactions that a block has taken.
+func (b *Batch) countIncludedBytes(skippedBytes int) int {
+	return b.CountBytes() * (len(b.Bytes) - skippedBytes) / max(len(b.Bytes), 1)
 }
 
 func collectHashes(results ...*ledger.Result) map[types.Hash]bool {

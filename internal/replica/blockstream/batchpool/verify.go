@@ -33,7 +33,7 @@ type verification struct {
 
 func (p *Pool) queueVerification(batch *Batch) {
 	p.verification.queue.Push(batch.Sender, batch)
-	p.verification.queuedBytes += len(batch.Bytes)
+	p.verification.queuedBytes += batch.CountBytes()
 	p.verifyNext()
 }
 
@@ -60,11 +60,11 @@ func (v *verification) takeJob(maxJobBytes int) (job []*Batch) {
 			batch, v.urgent[0], v.urgent = v.urgent[0], nil, v.urgent[1:]
 		} else {
 			_, batch = v.queue.Pop()
-			v.queuedBytes -= len(batch.Bytes)
+			v.queuedBytes -= batch.CountBytes()
 		}
 		if !batch.isSubmitted && batch.IsPending() {
-			batch.isSubmitted, job, sizeBytes = true, append(job, batch), sizeBytes+len(batch.Bytes)
-			v.unconcluded, v.unconcludedBytes = append(v.unconcluded, batch), v.unconcludedBytes+len(batch.Bytes)
+			batch.isSubmitted, job, sizeBytes = true, append(job, batch), sizeBytes+batch.CountBytes()
+			v.unconcluded, v.unconcludedBytes = append(v.unconcluded, batch), v.unconcludedBytes+batch.CountBytes()
 		}
 	}
 	return job

@@ -6,6 +6,7 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -22,7 +23,11 @@ type Batch struct {
 }
 
 // GetChargedBytes returns what the batch counts toward its Sender's limits.
-func (b *Batch) GetChargedBytes() int { return max(len(b.Bytes), minChargedBytes) }
+func (b *Batch) GetChargedBytes() int { return max(b.CountBytes(), minChargedBytes) }
+
+// hasBundlesFlag is the highest bit of a batch's shape. Under Rules.HasKeepers it says that a
+// ledger.BundleList precedes the transactions.
+const hasBundlesFlag Shape = 0x80
 
 type batchHeader struct {
 	route
@@ -42,6 +47,8 @@ type batchMessage struct {
 	signature ed25519.Signature
 	batchHeader
 	transactions []byte
+	// bundles are set once transactions has nothing else. Code omits them.
+	bundles []ledger.Bundle
 }
 
 func (m *batchMessage) Code(c *codec.Coder) {
@@ -50,10 +57,23 @@ func (m *batchMessage) Code(c *codec.Coder) {
 	c.Rest(&m.transactions)
 }
 
+// encodeUncompressed returns the payload of wire.KindBatch.
+func (m *batchMessage) encodeUncompressed() []byte {
+	if len(m.bundles) == 0 {
+		return codec.Encode(m)
+	}
+	header := &batchMessage{signature: m.signature, batchHeader: m.batchHeader}
+	return codec.Encode(header, &ledger.BundleList{Bundles: m.bundles}, new(resolver.Encoded(m.transactions)))
+}
+
 // describeBatch hashes the transactions, for the signature and for the block's header.
 func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch Batch, signedMessage []byte) {
-	content := &ledger.Batch{Bytes: m.transactions, CheckedHeight: m.checkedHeight, Sender: m.signer}
-	digest := types.HashInDomain("batch-content", &m.batchHeader, new(content.Hash()))
+	content := &ledger.Batch{Bytes: m.transactions, Bundles: m.bundles, CheckedHeight: m.checkedHeight, Sender: m.signer}
+	contentHash := content.Hash()
+	if len(m.bundles) > 0 {
+		contentHash = content.HashWithBundles()
+	}
+	digest := types.HashInDomain("batch-content", &m.batchHeader, &contentHash)
 	return Batch{Batch: content, Key: Key(digest[:]), Height: m.height}, types.EncodeInDomain("batch", &genesisHash, &digest)
 }
 
@@ -89,7 +109,10 @@ func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape S
 	for index, part := range parts {
 		message.checkedHeight, contents[index] = min(message.checkedHeight, part.CheckedHeight), part.Bytes
 	}
-	message.transactions = slices.Concat(contents...)
+	message.transactions, message.bundles = slices.Concat(contents...), ledger.ConcatenateBundles(parts)
+	if len(message.bundles) > 0 {
+		message.shape |= hasBundlesFlag
+	}
 	batch, signedMessage := message.describeBatch(b.ctx.GenesisHash)
 	message.signature = b.key.SignMessage(signedMessage)
 	published := b.encodeBatch(*message)
@@ -100,14 +123,14 @@ func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape S
 
 // encodeBatch returns the smaller of the two forms.
 func (b *Broadcaster) encodeBatch(message batchMessage) item {
-	kind, sizeBytes := wire.KindBatch, len(message.transactions)
+	sizeBytes := len(message.transactions)
 	// At one site, small blocks cost more to decompress than to send.
 	isWorthwhile := b.peers.IsWideArea() || b.ctx.LastBlockBytes >= b.tuning.MinPeakBytes
 	if current := b.dictionaries.getCurrent(); current != nil && isWorthwhile && sizeBytes >= b.tuning.MinCompressedBytes {
-		compressed := current.AppendFrame(append(make([]byte, 0, sizeBytes), current.ID[:]...), message.transactions)
-		if len(compressed) < sizeBytes {
-			kind, message.transactions = wire.KindCompressedBatch, compressed
+		if compressed := current.compressContent(&message); compressed != nil {
+			message.transactions = compressed
+			return item{wire.KindCompressedBatch, codec.Encode(&message)}
 		}
 	}
-	return item{kind, codec.Encode(&message)}
+	return item{wire.KindBatch, message.encodeUncompressed()}
 }

@@ -57,11 +57,15 @@ func (r *BatchReceiver) receiveBatch(received delivery) (costBytes int, err erro
 	if (isRefused && !isCatchingUp) || message.isOversized(r.turn.Set) {
 		return refusalCostBytes, nil
 	}
+	hasBundles := message.shape&hasBundlesFlag != 0 && r.turn.GetNextRules().HasKeepers
 	if received.kind == wire.KindCompressedBatch {
-		message.transactions, err = r.dictionaries.decompressTransactions(message.transactions)
+		err = r.dictionaries.decompressContent(message, hasBundles)
+	} else if hasBundles {
+		err = message.splitBundles(nil)
 	}
 	switch sizeBytes := len(message.transactions); {
-	case errors.Is(err, errUnknownDictionary):
+	// Another era may have another protocol version.
+	case errors.Is(err, errUnknownDictionary), err != nil && message.era != r.turn.Set.Era():
 		return refusalCostBytes, nil
 	case err != nil:
 		return 0, err
@@ -76,7 +80,7 @@ func (r *BatchReceiver) receiveBatch(received delivery) (costBytes int, err erro
 
 func (r *BatchReceiver) admitBatch(received delivery, message *batchMessage) (costBytes int, err error) {
 	batch, signedMessage := message.describeBatch(r.ctx.GenesisHash)
-	costBytes = len(batch.Bytes) + droppedItemCostBytes
+	costBytes = batch.CountBytes() + droppedItemCostBytes
 	switch held := r.held[batch.Key]; {
 	case received.requested != nil && *received.requested != batch.Key:
 		return 0, fmt.Errorf("response has the batch %x, expected %x", batch.Key, *received.requested)
@@ -99,7 +103,9 @@ func (r *BatchReceiver) admitBatch(received delivery, message *batchMessage) (co
 	r.holdBatch(batch.Key, held)
 	// The children of a validator that had to fetch a named batch are fetching it too.
 	if received.requested == nil || !isNamed {
-		r.relayItem(batch.Key, received.item, &message.route)
+		path := message.route
+		path.shape &^= hasBundlesFlag
+		r.relayItem(batch.Key, received.item, &path)
 	}
 	return 0, nil
 }

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/testing/testnet/testbundle"
 	"marlowe.example/marrow/types"
 )
 
@@ -52,7 +54,8 @@ func TestNodesOneBlockApartShareADictionary(t *testing.T) {
 		ahead.addRegistry(newTestRegistry(revision + 1))
 		for sender, receiver := range map[*dictionaries]*dictionaries{&behind: &ahead, &ahead: &behind} {
 			current := sender.getCurrent()
-			if _, err := receiver.decompressTransactions(current.AppendFrame(slices.Clone(current.ID[:]), signTestTransfer())); err != nil {
+			message := &batchMessage{transactions: current.AppendFrame(slices.Clone(current.ID[:]), signTestTransfer())}
+			if err := receiver.decompressContent(message, false); err != nil {
 				t.Fatalf("revision %d: %v", revision, err)
 			}
 		}
@@ -70,8 +73,59 @@ func TestOversizedPaddedAndTruncatedFramesAreInvalid(t *testing.T) {
 		"padded":     current.AppendFrame(nil, []byte{1}),
 		"truncated":  half[:len(half)-1],
 	} {
-		if transactions, err := known.decompressTransactions(slices.Concat(current.ID[:], frames)); err == nil {
-			t.Errorf("%s: got %d bytes, expected an error", name, len(transactions))
+		if message := (&batchMessage{transactions: slices.Concat(current.ID[:], frames)}); known.decompressContent(message, false) == nil {
+			t.Errorf("%s: got %d bytes, expected an error", name, len(message.transactions))
 		}
+	}
+}
+
+func TestBundlesArriveInEveryForm(t *testing.T) {
+	transactions := bytes.Repeat(signTestTransfer(), 50)
+	nodeKey, unknownKey := testKeys.TransportKeys[1], testKeys.DeriveKey("unknown", 0)
+	var parts []*ledger.Batch
+	for _, bundle := range []ledger.Bundle{
+		testbundle.Sign(testKeys.GenesisHash, types.Hash{1}, transactions, ledger.ScopeOwnMember, nodeKey),
+		{TransactionCount: 50},
+		testbundle.Sign(testKeys.GenesisHash, types.Hash{1}, transactions, ledger.ScopeAllMembers, nodeKey, unknownKey),
+		testbundle.Sign(testKeys.GenesisHash, types.Hash{2}, transactions, ledger.ScopeOwnMember, unknownKey),
+	} {
+		parts = append(parts, &ledger.Batch{Bytes: transactions, Bundles: []ledger.Bundle{bundle}})
+	}
+	for _, lastBlockBytes := range []int{0, types.MaxBatchBytes} {
+		network, _, others := startValidators()
+		// Only others[1] lacks the dictionary with the nodes' keys.
+		for _, node := range slices.Concat(others[:1], others[2:]) {
+			node.broadcaster.dictionaries = dictionaries{}
+			node.broadcaster.HandleRegistry(testnet.Must(ledger.New(testKeys.Genesis, testKeys.Scheme)).Registry())
+		}
+		others[0].Context.LastBlockBytes = lastBlockBytes
+		checkBatchArrives(t, network, others[0].broadcaster.PublishBatch(0, parts, ShapeDirect).Key, others[1:], 500*time.Millisecond)
+		for _, node := range others[1:] {
+			if received := node.batches[0]; !reflect.DeepEqual(received.Bundles, ledger.ConcatenateBundles(parts)) || len(node.DispatchErrors) > 0 {
+				t.Fatalf("validator %v has the bundles %v and the errors %v", node.Peer, received.Bundles, node.DispatchErrors)
+			}
+		}
+	}
+}
+
+func TestCompressedAttestationTakes70Bytes(t *testing.T) {
+	var known dictionaries
+	known.addRegistry(testnet.Must(ledger.New(testKeys.Genesis, testKeys.Scheme)).Registry())
+	bundle := testbundle.Sign(testKeys.GenesisHash, types.Hash{1}, signTestTransfer(), ledger.ScopeOwnMember, testKeys.TransportKeys[1])
+	measureBytes := func(bundleCount int) int {
+		message := &batchMessage{transactions: bytes.Repeat(signTestTransfer(), 100), bundles: slices.Repeat([]ledger.Bundle{bundle}, bundleCount)}
+		return len(known.getCurrent().compressContent(message))
+	}
+	if sizeBytes := measureBytes(2) - measureBytes(1); sizeBytes != 70 {
+		t.Errorf("a further bundle takes %d bytes, expected 70", sizeBytes)
+	}
+}
+
+func TestRelayCannotChangeTheBundles(t *testing.T) {
+	message := &batchMessage{transactions: signTestTransfer(), bundles: []ledger.Bundle{{TransactionCount: 1}}}
+	_, original := message.describeBatch(testKeys.GenesisHash)
+	message.bundles = []ledger.Bundle{{TransactionCount: 2}}
+	if _, changed := message.describeBatch(testKeys.GenesisHash); bytes.Equal(original, changed) {
+		t.Error("the batch's signature does not cover its bundles")
 	}
 }

@@ -154,6 +154,6 @@ func (r *Repairer) serveItem(_ wire.Peer, request *itemRequest, respond func(cod
 		codec.Decode(held.encoded, &stored) == nil && bytes.HasPrefix(stored.transactions, request.dictionaryID[:]):
 		respond(&held.item)
 	default:
-		respond(&item{wire.KindBatch, codec.Encode(held.batch)})
+		respond(&item{wire.KindBatch, held.batch.encodeUncompressed()})
 	}
 }

@@ -298,7 +298,7 @@ func (r *Repairer) fetchItem(missing *missingItem) {
 	missing.offeredAt = r.ctx.Elapsed()
 	request := &itemRequest{key: missing.key}
 	if current := r.dictionaries.getCurrent(); current != nil {
-		request.dictionaryID = Key(current.ID)
+		request.dictionaryID = Key(current.selectID(r.turn.GetNextRules().HasKeepers))
 	}
 	origin := missing.origin
 	if missing.need == needReminded {

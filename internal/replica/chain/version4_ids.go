@@ -9,6 +9,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// Only Rules.ChecksForgottenIDs uses this file. See ledger/version4_ids.go for when to delete it.
+
 // idCheck is the state of the search for one block's IDs.
 type idCheck struct {
 	isRunning, isDone, isRepeated bool
@@ -26,11 +28,9 @@ func (c *Chain) CanCheckIDs(rules *types.Rules) bool {
 	return height == 0 || c.ctx.IDs.HasIDsBelow(height)
 }
 
-// CheckIDs reports whether the held block with hash repeats an ID that execution has forgotten. Until
-// isKnown, the caller repeats the call. That lasts while the history index lacks old IDs.
-func (c *Chain) CheckIDs(hash types.Hash) (isRepeated, isKnown bool) {
-	held := c.candidates[hash]
-	if held == c.publishedTip || held.result.IDCheckHeight == 0 || len(held.result.IDs) == 0 || held.hasOnlyUnusedBatches() {
+// checkHistory is CheckIDs for a block without keepers. It has no answer while the history index lacks old IDs.
+func (c *Chain) checkHistory(held *candidate) (isRepeated, isKnown bool) {
+	if held.result.IDCheckHeight == 0 || len(held.result.IDs) == 0 || held.hasOnlyUnusedBatches() {
 		return false, true
 	}
 	check := held.idCheck

@@ -5,6 +5,8 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 )
 
+// Only Rules.ChecksForgottenIDs uses this file. See ledger/version4_ids.go for when to delete it.
+
 // IDCheckLeadBlocks is how far ahead a disseminator judges IDs. It exceeds a batch's lifetime, and is
 // so short that a transaction expires before an ID that it shares with a settled one is that old.
 const IDCheckLeadBlocks = 2 * lifetimeBlocks

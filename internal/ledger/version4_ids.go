@@ -6,8 +6,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Execution forgets IDs, so a block that repeats an old one is valid. Validators do not approve it: each looks
-// the block's IDs up in its own history, below the block's ID check height. Height 0 stands for a predecessor network.
+// Under Rules.ChecksForgottenIDs, each validator looks a block's IDs up in its own history before it approves,
+// below the block's ID check height. Height 0 stands for a predecessor network. Once types.MinLiveProtocolVersion
+// has Rules.HasKeepers, delete this file, Batch.CheckedHeight and every file named version4_ids.go.
 
 // IDHistory is a node's index of finalized IDs. Its methods are safe on any goroutine.
 type IDHistory interface {
@@ -71,9 +72,7 @@ func (b *Batch) appendIDs(ids []types.IDDigest) []types.IDDigest {
 		if rest, err = raw.Parse(rest); err != nil {
 			break
 		}
-		for _, item := range raw.Items() {
-			ids = append(ids, item.Digest())
-		}
+		ids = AppendIDs(ids, &raw)
 	}
 	return ids
 }

@@ -10,6 +10,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// Only Rules.ChecksForgottenIDs uses this file. See ledger/version4_ids.go for when to delete it.
+
 // A validator that lacks old IDs approves only empty blocks, and tells the others in each view. While
 // a quorum needs such a validator, leaders order no batch, because their views would time out.
 

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,23 +13,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// chainIDs is the ledger.IDHistory of a chain's blocks.
-type chainIDs struct{ *testchain.Chain }
-
-func (chainIDs) HasIDsBelow(uint64) bool { return true }
-
-func (c chainIDs) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
-	firstHeights := map[types.IDDigest]uint64{}
-	for _, finalized := range slices.Backward(c.Blocks) {
-		for _, id := range finalized.Result.IDs {
-			firstHeights[id] = finalized.Block.Header.Height
-		}
-	}
-	heights := make([]uint64, len(ids))
-	for index, id := range ids {
-		heights[index] = cmp.Or(firstHeights[id], c.Tip.Header.Height+1)
-	}
-	return heights, nil
+func newVersion4Fixture(t *testing.T) *fixture {
+	return newFixture(t, testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Version = 4 }})
 }
 
 // isApproved reports whether validators approve a block in slot with transaction, which must be valid.
@@ -38,15 +22,15 @@ func (f *fixture) isApproved(slot uint64, transaction []byte) bool {
 	f.t.Helper()
 	_, result, err := testchain.ExecuteBlock(f.Ledger, nil, slot, &types.Block{Batches: [][]byte{transaction}}, false)
 	assertError(f.t, err, nil)
-	assertEqual(f.t, "predicted ID check height", f.Ledger.ComputeIDCheckHeight(rules, result.Registry.Height, slot), result.IDCheckHeight)
+	assertEqual(f.t, "predicted ID check height", f.Ledger.ComputeIDCheckHeight(result.Registry.Rules(), result.Registry.Height, slot), result.IDCheckHeight)
 	batch := &ledger.Batch{Bytes: transaction}
-	assertError(f.t, ledger.LookUpIDs(chainIDs{f.Chain}, []*ledger.Batch{batch}, result.IDCheckHeight), nil)
-	return batch.IsUnusedBelow(result.IDCheckHeight) || !testnet.Must(result.RepeatsForgottenID(chainIDs{f.Chain}))
+	assertError(f.t, ledger.LookUpIDs(testchain.IDIndex{Chain: f.Chain}, []*ledger.Batch{batch}, result.IDCheckHeight), nil)
+	return batch.IsUnusedBelow(result.IDCheckHeight) || !testnet.Must(result.RepeatsForgottenID(testchain.IDIndex{Chain: f.Chain}))
 }
 
 func TestNoApprovedBlockGivesAnIDASecondOutcome(t *testing.T) {
 	for seed := range uint64(4) {
-		f, random := newFixture(t, testnet.Config{}), rand.New(rand.NewPCG(seed, 2))
+		f, random := newVersion4Fixture(t), rand.New(rand.NewPCG(seed, 2))
 		hasOutcome, refusedCount := map[string]bool{}, 0
 		for range 500 {
 			slot := f.NextSlot() + random.Uint64N(2)*random.Uint64N(2)*random.Uint64N(1+8*seed)
@@ -69,7 +53,14 @@ func TestNoApprovedBlockGivesAnIDASecondOutcome(t *testing.T) {
 }
 
 func TestApprovedFilesStayUsableAfterAnyNumberOfIDsAndApplyOnce(t *testing.T) {
-	f := newThresholdFixture(t)
+	t.Run("version 4", func(t *testing.T) { checkApprovedFiles(t, newVersion4Fixture(t), (*fixture).isApproved) })
+	t.Run("keepers", func(t *testing.T) {
+		checkApprovedFiles(t, newFixture(t, testnet.Config{}), (*fixture).isAttestedAndIncluded)
+	})
+}
+
+func checkApprovedFiles(t *testing.T, base *fixture, isApproved func(f *fixture, slot uint64, transaction []byte) bool) {
+	f := addThresholdKey(base)
 	waiting := f.approveTransfers(24*time.Hour, newTransfer("waiting", 1))
 	overlapping := f.approveTransfers(24*time.Hour, newTransfer("other", 1), newTransfer("common", 1))
 	used := f.approveTransfers(24*time.Hour, newTransfer("common", 1))
@@ -80,8 +71,8 @@ func TestApprovedFilesStayUsableAfterAnyNumberOfIDsAndApplyOnce(t *testing.T) {
 	}
 	f.forgetIDs()
 	for _, transaction := range []types.Transaction{used, overlapping} {
-		assertEqual(t, "approval of a block with a paid ID", f.isApproved(f.NextSlot(), f.signApproved(transaction)), false)
+		assertEqual(t, "approval of a block with a paid ID", isApproved(base, f.NextSlot(), f.signApproved(transaction)), false)
 	}
-	assertEqual(t, "approval of a block with the unpaid file", f.isApproved(f.NextSlot(), f.signApproved(waiting)), true)
+	assertEqual(t, "approval of a block with the unpaid file", isApproved(base, f.NextSlot(), f.signApproved(waiting)), true)
 	f.assertOutcomes(f.signApproved(waiting), settled)
 }

@@ -1,0 +1,97 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+const (
+	// A keeper that has failed a request is the last choice for suspensionSlots.
+	suspensionSlots = 4
+	// EstimateDelay expects further requests to peers for recentRequestSlots after one.
+	recentRequestSlots = 8
+)
+
+// sourceHistory is what earlier requests have shown. It only orders the keepers.
+type sourceHistory struct {
+	suspendedUntil map[types.NodeID]time.Duration
+	// usesPeersUntil is recentRequestSlots after the last request to a peer.
+	usesPeersUntil time.Duration
+}
+
+func newSourceHistory() sourceHistory {
+	return sourceHistory{suspendedUntil: map[types.NodeID]time.Duration{}}
+}
+
+func (k *Keeper) suspendSource(node types.NodeID) {
+	k.suspendedUntil[node] = k.ctx.Elapsed() + suspensionSlots*k.ctx.Slot
+}
+
+// isUsable reports whether node is expected to attest in time.
+func (k *Keeper) isUsable(node types.NodeID) bool {
+	_, isConnected := k.Peers.FindPreferred(node)
+	isReachable := k.Peers.IsSelf(node) || (isConnected && !k.Peers.IsSilent(node) && !k.ctx.IsBlocked(node))
+	return isReachable && k.ctx.Elapsed() >= k.suspendedUntil[node]
+}
+
+// listArchiveNodes omits those whose attestations no longer count.
+func (k *Keeper) listArchiveNodes() []types.NodeID {
+	registry := k.Chain.Registry()
+	return slices.DeleteFunc(registry.ListArchiveNodeIDs(), func(node types.NodeID) bool {
+		_, isActing := registry.FindActingNode(node)
+		return !isActing
+	})
+}
+
+// sortSources puts this node first, and then the nearest. Equally near ones share the load.
+func (k *Keeper) sortSources(nodes []types.NodeID) []types.NodeID {
+	if len(nodes) > 1 {
+		k.ctx.Random().Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+	}
+	getRank := func(node types.NodeID) time.Duration {
+		if k.Peers.IsSelf(node) {
+			return -1
+		}
+		return k.Peers.EstimateLatency(node) / k.ctx.Tuning().Batches.PublishMargin
+	}
+	slices.SortStableFunc(nodes, func(left, right types.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	return nodes
+}
+
+// CanAttestLocally reports whether this node is expected to attest the IDs of member without a peer.
+func (k *Keeper) CanAttestLocally(member string) bool {
+	self, isRegistered := k.Peers.Self()
+	return isRegistered && k.Chain.Registry().FindNodeMember(self) == member && k.isUsable(self)
+}
+
+// PrefersArchiveNodes reports whether one bundle with the transactions of all members is expected to
+// need fewer signatures than a bundle for each.
+func (k *Keeper) PrefersArchiveNodes(members []string) bool {
+	registry := k.Chain.Registry()
+	majority, signatureCount := registry.GetArchiveMajority(), 0
+	for _, member := range members[:min(len(members), majority+1)] {
+		if slices.ContainsFunc(registry.ListMemberNodes(member), k.isUsable) {
+			signatureCount++
+		} else {
+			signatureCount += majority
+		}
+	}
+	isUnusable := func(node types.NodeID) bool { return !k.isUsable(node) }
+	return signatureCount > majority && len(slices.DeleteFunc(k.listArchiveNodes(), isUnusable)) >= majority
+}
+
+// EstimateDelay returns how long a collection from peers takes, or 0 if the node has not needed one lately.
+func (k *Keeper) EstimateDelay() time.Duration {
+	if k.ctx.Elapsed() >= k.usesPeersUntil {
+		return 0
+	}
+	return k.Peers.TypicalRoundTrip() + k.ctx.Tuning().Batches.PublishMargin/2
+}
+
+// GetHedgeDelay returns how late a peer's response is when other keepers are asked too.
+func (k *Keeper) GetHedgeDelay() time.Duration {
+	return k.ctx.Tuning().Batches.ProcessingDelay + 2*k.Peers.TypicalRoundTrip()
+}

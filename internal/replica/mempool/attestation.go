@@ -1,0 +1,229 @@
+package mempool
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/base/backoff"
+	"marlowe.example/marrow/internal/base/fairshare"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/keeper"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/types"
+)
+
+// isolation is with which others a transaction may share a bundle. It rises when a bundle gets no
+// attestation, so that neither a member without a keeper nor a used ID delays other transactions again.
+type isolation uint8
+
+const (
+	isolationNone isolation = iota
+	isolationMember
+	isolationTransaction
+)
+
+// bundleKey is equal for the transactions that one attestation can cover.
+type bundleKey struct {
+	needsKeeper bool
+	// member is "" if the transactions may be those of several members.
+	member string
+}
+
+// attesting is the stage between the queue of unsent transactions and a disseminator.
+type attesting struct {
+	keepers *keeper.Keeper
+	// unsentBundles wait for their attestations, or for the other bundles of their message. They are oldest first.
+	unsentBundles []*bundle
+	// unattested are the entries that wait for retryTimer.
+	unattested []*entry
+	// unattestedBytes has, by member, the entries with lacksKeeper.
+	unattestedBytes fairshare.Counter
+	// retryCount counts the retries since no entry lacked a keeper.
+	retryCount             int
+	flushTimer, retryTimer *loop.Trigger
+}
+
+// buildBundles divides entries, and keeps the order of each member's.
+func (p *Pool) buildBundles(entries []*entry) (bundles []*bundle) {
+	getKey, open := p.selectBundleKeys(entries), map[bundleKey]*bundle{}
+	for _, next := range entries {
+		key, sizeBytes := getKey(next), len(next.transaction.Bytes)
+		last := open[key]
+		if last == nil || last.sizeBytes+sizeBytes > p.tuning.BundleBytes || next.isolation == isolationTransaction {
+			last = &bundle{bundleKey: key, changedAt: p.ctx.Elapsed()}
+			if bundles = append(bundles, last); next.isolation != isolationTransaction {
+				open[key] = last
+			}
+		}
+		last.entries, last.sizeBytes = append(last.entries, next), last.sizeBytes+sizeBytes
+	}
+	return bundles
+}
+
+func (p *Pool) selectBundleKeys(entries []*entry) (getKey func(*entry) bundleKey) {
+	registry := p.keepers.Chain.Registry()
+	if !registry.NextVersion().Rules().HasKeepers {
+		return func(*entry) bundleKey { return bundleKey{} }
+	}
+	isLocal := map[string]bool{}
+	var remoteMembers []string
+	for _, next := range entries {
+		if _, isKnown := isLocal[next.member]; !isKnown {
+			if isLocal[next.member] = p.keepers.CanAttestLocally(next.member); !isLocal[next.member] {
+				remoteMembers = append(remoteMembers, next.member)
+			}
+		}
+	}
+	mixesMembers := len(remoteMembers) > 1 && p.keepers.PrefersArchiveNodes(remoteMembers)
+	return func(next *entry) bundleKey {
+		switch {
+		case !registry.NeedsKeeper(&next.transaction):
+			return bundleKey{}
+		case mixesMembers && next.isolation == isolationNone && !isLocal[next.member]:
+			return bundleKey{needsKeeper: true}
+		}
+		return bundleKey{needsKeeper: true, member: next.member}
+	}
+}
+
+// attestBundles sends bundles once they have their attestations.
+func (p *Pool) attestBundles(bundles []*bundle) {
+	p.unsentBundles = append(p.unsentBundles, bundles...)
+	for _, added := range bundles {
+		if !added.needsKeeper {
+			continue
+		}
+		var ids []types.IDDigest
+		for _, pending := range added.entries {
+			ids = ledger.AppendIDs(ids, &pending.transaction)
+		}
+		p.keepers.Collect(added.member, ids, func(result keeper.Result) { p.handleCollection(added, result) })
+	}
+	p.scheduleFlush()
+}
+
+func (b *bundle) isAttesting() bool { return b.needsKeeper && len(b.attested.Attestations) == 0 }
+
+func (p *Pool) handleCollection(collected *bundle, result keeper.Result) {
+	if len(result.Attestations) == 0 {
+		p.unsentBundles = slices.DeleteFunc(p.unsentBundles, func(other *bundle) bool { return other == collected })
+		p.requeueUnattested(collected, result.UsedIDs)
+	} else {
+		collected.attested = ledger.Bundle{BlockHash: result.BlockHash, Attestations: result.Attestations}
+		for _, pending := range collected.entries {
+			p.setLacksKeeper(pending, false)
+		}
+	}
+	p.scheduleFlush()
+}
+
+// scheduleFlush lets the bundles of one turn share a message, unless a keeper delays some of them.
+func (p *Pool) scheduleFlush() {
+	if slices.ContainsFunc(p.unsentBundles, (*bundle).isAttesting) {
+		p.flushTimer.RunBy(p.ctx.Elapsed() + p.tuning.PublishMargin/8)
+	} else {
+		p.flushBundles()
+	}
+}
+
+func (p *Pool) flushBundles() {
+	var ready []*bundle
+	p.unsentBundles = slices.DeleteFunc(p.unsentBundles, func(unsent *bundle) bool {
+		if !unsent.isAttesting() {
+			ready = append(ready, unsent)
+		}
+		return !unsent.isAttesting()
+	})
+	for part := range slices.Chunk(ready, maxBundlesPerMessage) {
+		p.sendBundles(part)
+	}
+}
+
+// countUnsentBundleBytes returns the size of unsentBundles, and of those that are not late. Only the latter
+// count for the congestion window, so that one member's keepers delay no other member.
+func (p *Pool) countUnsentBundleBytes() (totalBytes, timelyBytes int) {
+	if len(p.unsentBundles) == 0 {
+		return 0, 0
+	}
+	lateBefore := p.ctx.Elapsed() - p.keepers.GetHedgeDelay()
+	for _, unsent := range p.unsentBundles {
+		if totalBytes += unsent.sizeBytes; unsent.changedAt > lateBefore {
+			timelyBytes += unsent.sizeBytes
+		}
+	}
+	return totalBytes, timelyBytes
+}
+
+// requeueUnattested repeats at once what a smaller bundle may help, and the rest after a delay.
+func (p *Pool) requeueUnattested(failed *bundle, usedIDs map[types.IDDigest]bool) {
+	isUsed := func(id types.IDDigest) bool { return usedIDs[id] }
+	for _, pending := range failed.entries {
+		if !pending.isUnresolved() {
+			continue
+		}
+		hasUsedID := len(usedIDs) > 0 && slices.ContainsFunc(ledger.AppendIDs(nil, &pending.transaction), isUsed)
+		if pending.isolation = max(pending.isolation, isolationMember); hasUsedID {
+			pending.isolation = isolationTransaction
+		}
+		if failed.member == "" || (len(usedIDs) > 0 && len(failed.entries) > 1) {
+			pending.isSent = false
+			p.queueEntry(pending)
+			continue
+		}
+		p.unattested = append(p.unattested, pending)
+		p.setLacksKeeper(pending, true)
+	}
+	if len(p.unsent) > 0 {
+		p.sendTimer.RunSoon()
+	}
+	if len(p.unattested) > 0 {
+		policy := backoff.Policy{Initial: p.tuning.CollectionDelay / 2, Max: p.ctx.Slot}
+		p.retryTimer.RunBy(p.ctx.Elapsed() + policy.GetDelay(p.retryCount))
+	}
+}
+
+func (p *Pool) retryUnattested() {
+	for _, pending := range p.unattested {
+		if pending.isUnresolved() {
+			pending.isSent = false
+			p.queueEntry(pending)
+		}
+	}
+	const warningRetryCount = 8
+	if p.retryCount++; p.retryCount%(4*warningRetryCount) == warningRetryCount && len(p.unattested) > 0 {
+		p.ctx.Logger.Warn("neither a node of their member nor a majority of the archive nodes attests the IDs of some transactions",
+			"transaction_count", len(p.unattested), "first_member", p.unattested[0].member)
+	}
+	p.unattested = nil
+	p.sendTimer.RunSoon()
+}
+
+func (p *Pool) setLacksKeeper(pending *entry, lacksKeeper bool) {
+	if pending.lacksKeeper == lacksKeeper {
+		return
+	}
+	sizeBytes := len(pending.transaction.Bytes)
+	if pending.lacksKeeper = lacksKeeper; !lacksKeeper {
+		sizeBytes = -sizeBytes
+	}
+	if p.unattestedBytes.AddAmount(pending.member, sizeBytes); p.unattestedBytes.GetTotal() == 0 {
+		p.retryCount = 0
+	}
+}
+
+// isWaitingForKeeper reports whether a further transaction of member would only take other members' capacity.
+func (p *Pool) isWaitingForKeeper(member string) bool {
+	return p.unattestedBytes.GetTotal() > p.Quota.tuning.ReserveBytes/2 && p.unattestedBytes.GetAmount(member) > 0
+}
+
+// listBundleRecords returns nil unless a bundle has attestations, which only Rules.HasKeepers allows.
+func listBundleRecords(bundles []*bundle) (records []ledger.Bundle) {
+	if !slices.ContainsFunc(bundles, func(sent *bundle) bool { return sent.needsKeeper }) {
+		return nil
+	}
+	for _, sent := range bundles {
+		record := sent.attested
+		record.TransactionCount = uint16(len(sent.entries))
+		records = append(records, record)
+	}
+	return records
+}
