@@ -79,13 +79,9 @@ func newContentCipher(contentKey []byte) (cipher.AEAD, error) {
 
 // EncryptDetails sets transfer.Details. A later change of any other field makes them undecryptable.
 func (e *Encrypter) EncryptDetails(transfer *types.Transfer, plaintext []byte) {
-	e.encryptWithHeader(transfer, plaintext, e.header)
-}
-
-func (e *Encrypter) encryptWithHeader(transfer *types.Transfer, plaintext, header []byte) {
 	nonce := make([]byte, nonceBytes)
 	rand.Read(nonce)
-	transfer.Details = types.Ciphertext(e.cipher.Seal(slices.Concat(header, nonce), nonce, plaintext, buildAssociatedData(transfer)))
+	transfer.Details = types.Ciphertext(e.cipher.Seal(slices.Concat(e.header, nonce), nonce, plaintext, buildAssociatedData(transfer)))
 }
 
 func buildAssociatedData(transfer *types.Transfer) []byte {
@@ -99,12 +95,6 @@ func findHeaderEnd(details types.Ciphertext) (offset int, isValid bool) {
 	}
 	offset = 1 + int(details[0])*stanzaBytes
 	return offset, len(details) >= offset+nonceBytes+tagBytes
-}
-
-// CountPlaintextBytes returns the length of the plaintext of details, which needs no key. It returns 0 if they are truncated.
-func CountPlaintextBytes(details types.Ciphertext) int {
-	headerEnd, _ := findHeaderEnd(details)
-	return max(len(details)-headerEnd-nonceBytes-tagBytes, 0)
 }
 
 // findStanza returns the encrypted content key of reader, or "", and the encrypted content.
@@ -129,7 +119,7 @@ func HasExactReaders(details types.Ciphertext, readers []types.PublicKey) bool {
 		}
 	}
 	stanzaCount := len(readers)
-	if _, hasLabel := ReadLabel(details); hasLabel {
+	if HasLabel(details) {
 		stanzaCount++
 	}
 	return details != "" && int(details[0]) == stanzaCount

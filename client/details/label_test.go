@@ -1,6 +1,7 @@
 package details
 
 import (
+	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -8,23 +9,17 @@ import (
 )
 
 func TestLabelIsPublicAndIsNoReader(t *testing.T) {
-	key, label := testnet.Must(types.GenerateKey()), Label{1, 2, 3}
+	key := testnet.Must(types.GenerateKey())
 	readers := []types.PublicKey{key.PublicKey()}
-	encrypter, keyring := testnet.Must(NewEncrypter(readers)), NewKeyring([]*types.PrivateKey{key}, nil)
-	var labeled, unlabeled types.Transfer
-	encrypter.EncryptDetails(&unlabeled, []byte("text"))
-	transfers, isUsed := []types.Transfer{unlabeled}, map[types.Ciphertext]bool{}
-	for useCount := range 512 {
-		if encrypter.EncryptLabeledDetails(&labeled, []byte("text"), label); isUsed[labeled.Details] {
-			t.Fatalf("use %d repeats a nonce", useCount)
-		}
-		if actual, isPresent := ReadLabel(labeled.Details); actual != label || !isPresent {
-			t.Fatalf("use %d has the label %x, expected %x", useCount, actual, label)
-		}
-		transfers, isUsed[labeled.Details] = append(transfers, labeled), true
+	var unlabeled types.Transfer
+	testnet.Must(NewEncrypter(readers)).EncryptDetails(&unlabeled, []byte("text"))
+	label := types.Ciphertext(labelHint + strings.Repeat("\x01", stanzaBytes-hintBytes))
+	labeled := types.Transfer{Details: "\x02" + unlabeled.Details[1:1+stanzaBytes] + label + unlabeled.Details[1+stanzaBytes:]}
+	if !HasLabel(labeled.Details) {
+		t.Errorf("details %x have no label, expected one", labeled.Details)
 	}
-	for _, transfer := range transfers {
-		if plaintext := testnet.Must(keyring.DecryptDetails(&transfer)); string(plaintext) != "text" {
+	for _, transfer := range []types.Transfer{unlabeled, labeled} {
+		if plaintext := testnet.Must(NewKeyring([]*types.PrivateKey{key}, nil).DecryptDetails(&transfer)); string(plaintext) != "text" {
 			t.Errorf("plaintext is %q, expected text", plaintext)
 		}
 		if !HasExactReaders(transfer.Details, readers) || HasExactReaders(transfer.Details, nil) {
@@ -32,8 +27,20 @@ func TestLabelIsPublicAndIsNoReader(t *testing.T) {
 		}
 	}
 	for _, ciphertext := range []types.Ciphertext{"", unlabeled.Details, labeled.Details[:1+2*stanzaBytes], "\x00" + labeled.Details} {
-		if _, isPresent := ReadLabel(ciphertext); isPresent {
+		if HasLabel(ciphertext) {
 			t.Errorf("details %x have a label, expected none", ciphertext)
 		}
+	}
+}
+
+func TestEncryptionRepeatsNoNonce(t *testing.T) {
+	encrypter := testnet.Must(NewEncrypter([]types.PublicKey{testnet.Must(types.GenerateKey()).PublicKey()}))
+	isUsed := map[types.Ciphertext]bool{}
+	for useCount := range 512 {
+		var transfer types.Transfer
+		if encrypter.EncryptDetails(&transfer, []byte("text")); isUsed[transfer.Details] {
+			t.Fatalf("use %d repeats a nonce", useCount)
+		}
+		isUsed[transfer.Details] = true
 	}
 }

@@ -20,7 +20,7 @@ func TestAmbiguousPaymentFilesSendNothing(t *testing.T) {
 		"id,to,amount,status\nu-4,member1/4,1,cancelled\n":          "--ignore-column",
 		"id,to,account,amount\nu-5,member1,4,1\n":                   "--ignore-column",
 		"id,to,amount\nu-6,member1/4,0000056789\n":                  "--amount-unit",
-		"id,to,amount\n000123,member1/4,1\n":                        "--text-ids",
+		"id,to,amount\n000123,member1/4,1\n":                        "a prefix",
 		"id,to,amount\n" + strings.Repeat(",", 20<<20):              "exceeds the limit",
 	} {
 		c.writeFile("rows.csv", text)
@@ -30,21 +30,6 @@ func TestAmbiguousPaymentFilesSendNothing(t *testing.T) {
 	c.runMarrow(0, "pay rows.csv --ignore-column Status --amount-unit minor --encoding windows-1252 --control-total 567.89"+payerKey)
 	c.requireSubstrings(c.readFile("rows.results.csv"), "567.89,Grüße,settled")
 	c.requireFields(c.runJSON(0, "balance member1/4"), jsonObject{"balance": "100000567.89"})
-}
-
-func TestFileSavedBySpreadsheetPaysNothingAgain(t *testing.T) {
-	c := startCluster(t, 1)
-	c.runMarrow(0, "transfer --id 000123 --to member1/4 --amount 1"+payerKey)
-	c.runMarrow(0, "transfer --id 2027.10 --to member1/4 --amount 2"+payerKey)
-	c.writeFile("saved.csv", "id,to,amount\n123,member1/4,1\n")
-	c.requireSubstrings(c.runMarrow(1, "pay saved.csv"+payerKey).stderr, "row 2", `"000123"`)
-	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file saved.csv"+payerKey).stdout)
-	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"000123"`)
-	c.writeFile("saved.csv", "id,to,amount\n2027.1,member1/4,2\n")
-	c.requireSubstrings(c.runMarrow(1, "pay saved.csv --text-ids"+payerKey).stderr, "row 2", `"2027.10"`)
-	c.writeFile("other.csv", "id,to,amount\n124,member1/4,4\n")
-	c.runMarrow(0, "pay other.csv"+payerKey)
-	c.requireFields(c.runJSON(0, "balance member1/4"), jsonObject{"balance": "100000007.00"})
 }
 
 func TestPayFinishesUnderLoweredBlockLimits(t *testing.T) {
@@ -57,16 +42,6 @@ func TestPayFinishesUnderLoweredBlockLimits(t *testing.T) {
 	}
 	c.writeFile("rows.csv", string(rows))
 	c.requireFields(c.runJSON(0, "pay rows.csv"+payerKey), jsonObject{"settled_count": 2000})
-}
-
-func TestOfflineSignaturePaysNothingAgainWithAnotherEncoding(t *testing.T) {
-	c := startCluster(t, 1)
-	c.writeFile("rows.csv", "id,to,amount\npe\xf1a,member1,1\n")
-	c.requireSubstrings(c.runMarrow(1, "tx sign --file rows.csv --encoding iso-8859-2"+payerKey).stderr, "CSV UTF-8")
-	c.writeFile("converted.csv", "id,to,amount\npeńa,member1,1\n")
-	c.runMarrow(0, "pay converted.csv"+payerKey)
-	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file rows.csv --encoding windows-1252"+payerKey).stdout)
-	c.requireSubstrings(c.runMarrow(1, "tx submit signed.json").stderr, `"peńa" with another --encoding`)
 }
 
 // findISOVectors returns the directory of the public schemas and samples, or skips the test.
@@ -198,8 +173,7 @@ func TestPayrollInThreeFormatsPaysEachRowOnce(t *testing.T) {
 		"--headless", "--infilter=CSV:44,34,76", "--convert-to", "xlsx", "payroll.csv")
 	c.runMarrow(0, "pay first.csv"+payerKey)
 	c.requireFields(c.runJSON(0, "pay payroll.xlsx"+payerKey), jsonObject{"settled_count": 3, "repeated_count": 1})
-	for _, name := range []string{"payroll.xml", "payroll.csv"} {
-		c.requireFields(c.runJSON(0, "pay "+name+payerKey), jsonObject{"settled_count": 3, "repeated_count": 3})
-	}
+	c.requireFields(c.runJSON(0, "pay payroll.csv"+payerKey), jsonObject{"settled_count": 3, "repeated_count": 3})
+	c.requireFields(c.runJSON(1, "pay payroll.xml"+payerKey), jsonObject{"settled_count": 0, "conflict_count": 3})
 	c.requireFields(c.runJSON(0, "balance member1/1"), jsonObject{"balance": "100021250.16"})
 }

@@ -131,6 +131,7 @@ func TestMemosStayText(t *testing.T) {
 	const memo = "=HYPERLINK(\"x\");@SUM(1)\x1b[2J\n<b>"
 	c := startCluster(t, 1)
 	c.writeFile("rows.csv", "id,to,amount,memo\n+1,member1/1,1,\""+strings.ReplaceAll(memo, `"`, `""`)+"\"\n")
+	c.runMarrow(0, "transfer --id +1 --to member1/1 --amount 1"+payerKey+"--memo", memo) // No row can sign this ID.
 	c.runMarrow(0, "pay rows.csv"+payerKey)
 	for _, text := range []string{c.readFile("rows.results.csv"), c.runMarrow(0, "statement member1/1 --format csv").stdout} {
 		records, err := csv.NewReader(strings.NewReader(text)).ReadAll()

@@ -98,9 +98,7 @@ func TestVersion2NetworkUpgradesWithErasedAndRestoredNodes(t *testing.T) {
 	n.requireReleasedHistory(0)
 	const keyFlag = " --key network/members/"
 	const payMessage = "pay documents/pacs008.xml --directory documents/directory.csv" + keyFlag + "member0.key"
-	n.requireSubstrings(n.runMarrow(1, payMessage).stderr, "sent nothing", "settled at height 23")
-	message := n.runJSON(0, payMessage+" --id-element EndToEndId")
-	n.requireFields(message, jsonObject{"settled_count": 1, "repeated_count": 1})
+	n.requireSubstrings(n.runMarrow(1, payMessage).stderr, "Sending 0", "settled at height 23")
 	paidHeight := n.decodeObject(n.readFile("documents/receipt-threshold.json"))["height"]
 	n.requireFields(n.runJSON(0, "tx submit documents/approved-transaction.json"), jsonObject{"height": paidHeight})
 	n.requireFields(n.runJSON(0, "return member0 wrong-payee"+keyFlag+"member2.key"), jsonObject{"repeated": true})
@@ -154,8 +152,8 @@ func TestVersion3NetworkUpgradesWithErasedAndRestoredNodes(t *testing.T) {
 	n.upgradeWithLostDisks()
 	n.requireReleasedHistory(1)
 	const keyFlag = " --key network/members/"
-	message := n.runJSON(0, "pay documents/pacs008.xml --directory documents/directory.csv"+keyFlag+"member0.key")
-	n.requireFields(message, jsonObject{"settled_count": 1, "repeated_count": 1})
+	message := n.runMarrow(1, "pay documents/pacs008.xml --directory documents/directory.csv"+keyFlag+"member0.key")
+	n.requireSubstrings(message.stderr, "Sending 0", "which was settled at height")
 	n.requireSubstrings(n.runMarrow(0, "statement member1/0 --format camt.053"+keyFlag+"member1-new.key").stdout, "<Nm>Creditor</Nm>")
 	paidHeight := n.decodeObject(n.readFile("documents/receipt-threshold.json"))["height"]
 	n.requireFields(n.runJSON(0, "tx submit documents/approved-transaction.json"), jsonObject{"height": paidHeight})

@@ -18,6 +18,11 @@ func (c *cluster) writeRentMessage(customerNumber int, replacements ...string) {
 	c.writeFile("customer.xml", replacer.Replace(c.readFile("customer.xml")))
 }
 
+// getHeight returns the height of a new block.
+func (c *cluster) getHeight() any {
+	return c.runJSON(0, "transfer --to treasury --amount 1"+payerKey)["height"]
+}
+
 // startSuccessorAt replaces a network of one validator by the successor of its block at height.
 func (c *cluster) startSuccessorAt(height any) {
 	process.StopAll(c.nodes)
@@ -43,15 +48,12 @@ func TestSuccessorPaysOnlyNewPaymentsWithAnOldEndToEndID(t *testing.T) {
 	}
 	payRent(0, 1)
 	payRent(0, 2)
-	c.runMarrow(0, "transfer --id untagged --to member1 --amount 1"+payerKey)
-	height := c.runJSON(0, "receipt member0 untagged")["height"]
-	c.startSuccessorAt(height)
+	c.startSuccessorAt(c.getHeight())
 
 	for customerNumber := 1; customerNumber <= 2; customerNumber++ {
 		payRent(3, customerNumber)
-		payRent(3, customerNumber, fmt.Sprint("tx-", customerNumber), "tx-9")
+		payRent(1, customerNumber, fmt.Sprint("tx-", customerNumber), "tx-9")
 	}
-	payRent(3, 4, "rent-4", "untagged")
 	payRent(0, 3)
 	payRent(0, 3)
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 1)
@@ -68,11 +70,8 @@ func startClusterWithTwoRents(t *testing.T) *cluster {
 	return c
 }
 
-// The second payment had its fallback ID on the predecessor, and its EndToEndId is free on the successor.
 func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
-	for name, scenario := range map[string]struct{ isOffline, omitsFirstPayment bool }{
-		"both payments are repaid": {}, "only the second is repaid": {omitsFirstPayment: true}, "signed offline": {isOffline: true},
-	} {
+	for name, isOffline := range map[string]bool{"pay": false, "tx submit": true} {
 		t.Run(name, func(t *testing.T) {
 			const message = "customer.xml --directory banks.csv" + payerKey
 			c := startClusterWithTwoRents(t)
@@ -85,16 +84,11 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 			}
 			expected := listPayments()
 			c.startSuccessorAt(c.runJSON(0, "receipt member0 exported")["height"])
-			if scenario.omitsFirstPayment {
-				_, secondLine, _ := strings.Cut(c.readFile("successor/repayments.jsonl"), "\n")
-				c.writeFile("successor/repayments.jsonl", secondLine)
-				delete(expected, "RENT")
-			}
 			var once sync.Once
 			payMessage := func() {
-				if scenario.isOffline {
+				if isOffline {
 					c.writeFile("signed.json", c.runMarrow(0, "tx sign --file "+message).stdout)
-					c.runMarrow(1, "tx submit signed.json")
+					c.runMarrow(0, "tx submit signed.json")
 				} else {
 					c.runMarrow(0, "pay "+message)
 				}
@@ -111,20 +105,17 @@ func TestRepayConcurrentWithPayPaysNothingAgain(t *testing.T) {
 	}
 }
 
-func TestSuccessorPaysNoNewExportOfARepaymentUnderItsUnusedEndToEndID(t *testing.T) {
+func TestSuccessorPaysADiscardedPaymentOnceWhicheverExportIsFirst(t *testing.T) {
 	const message = "customer.xml --directory banks.csv" + payerKey
 	c := startClusterWithTwoRents(t)
 	c.startSuccessorAt(c.runJSON(0, "receipt member0 exported")["height"])
+	c.writeRentMessage(2, "tx-2", "tx-9")
 	c.runMarrow(0, "pay "+message)
-	for _, reference := range []string{"<TxId>tx-9</TxId>", ""} {
-		c.writeRentMessage(2, "<TxId>tx-2</TxId>", reference)
-		c.runMarrow(1, "pay "+message)
-		c.writeFile("signed.json", c.runMarrow(0, "tx sign --file "+message).stdout)
-		c.runMarrow(1, "tx submit signed.json")
-	}
-	c.writeRentMessage(1)
-	c.runMarrow(0, "pay "+message)
-	c.runMarrow(0, "genesis repay successor"+payerKey)
+	c.requireSubstrings(c.runMarrow(1, "genesis repay successor"+payerKey).stdout, "1 transfers of member0 are settled", "duplicate_payment")
+	c.writeRentMessage(1, "tx-1", "tx-8")
+	c.runMarrow(1, "pay "+message)
+	c.writeFile("signed.json", c.runMarrow(0, "tx sign --file "+message).stdout)
+	c.runMarrow(1, "tx submit signed.json")
 	c.requireEqual("the transfers on the successor", len(c.runJSON(0, "statement member1/0")["entries"].([]any)), 2)
 }
 

@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -66,7 +66,7 @@ func FuzzTransactionDocumentShowsSignedContent(f *testing.F) {
 		if err != nil || document.checkContent(network.Genesis) != nil {
 			return
 		}
-		if signed := testnet.Must(newTransactionDocument(network.Genesis, document.Signed)); !slices.Equal(document.Transfers, signed.Transfers) {
+		if signed := testnet.Must(newTransactionDocument(network.Genesis, document.Signed)); !reflect.DeepEqual(document.Transfers, signed.Transfers) {
 			t.Fatalf("the document shows %+v, but %+v is signed", document.Transfers, signed.Transfers)
 		}
 	})

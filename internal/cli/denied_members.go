@@ -14,11 +14,18 @@ import (
 // has paid, so they give ExitUnknownOutcome for each refusal that the state root does not confirm.
 
 // fetchProvenMembers returns the members after every block that was final at the call.
-func (c *connection) fetchProvenMembers(ctx context.Context) (members []ledger.Member, err error) {
+func (c *connection) fetchProvenMembers(ctx context.Context) ([]ledger.Member, error) {
+	return c.readProvenMembers(ctx, c.ReadRegistry)
+}
+
+// readProvenMembers returns the members in the registry that read verifies.
+func (c *connection) readProvenMembers(
+	ctx context.Context, read func(context.Context, func(root types.Hash, manifest, registry []byte) error) error,
+) (members []ledger.Member, err error) {
 	// ReadRegistry also waits for as long as the local clock is ahead of the network's.
 	c.timer.Reset(c.timeout + min(max(0, time.Since(c.status.Time)), client.DefaultLifetime))
 	defer c.resetTimeout()
-	err = c.ReadRegistry(ctx, func(root types.Hash, manifest, registry []byte) (err error) {
+	err = read(ctx, func(root types.Hash, manifest, registry []byte) (err error) {
 		members, err = ledger.VerifyMembers(root, manifest, registry)
 		return err
 	})

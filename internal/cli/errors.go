@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/run"
 )
 
 // exitError is an error with an explicit exit code.
@@ -42,7 +43,7 @@ func getExitCode(err error) int {
 var refusalCodes = []client.Code{
 	client.CodeInvalidRequest, client.CodeNotFound, client.CodeTooLarge, client.CodeMalformedTransaction, client.CodeInvalidSignature,
 	client.CodeExpiryTooFar, client.CodeUnknownMember, client.CodeUnknownAccount, client.CodeUnauthorizedKey,
-	client.CodeInvalidTransaction, client.CodeIDConflict,
+	client.CodeInvalidTransaction, client.CodeIDConflict, client.CodeDuplicatePayment, client.Code(run.ReasonEarlierRelease),
 }
 
 // markUnknownOutcome decides the exit code of every command that submits or looks up outcomes. This run or an

@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
-	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -316,29 +316,28 @@ func TestEqualPaymentsOfDifferentBranchesAreConflicts(t *testing.T) {
 	}
 }
 
-func TestSuccessorHasTheMarkersOfAnIDThatADiscardedBlockUsed(t *testing.T) {
+func TestSecondaryIDIsExportedOrRepaidWithItsTransfer(t *testing.T) {
 	f := newForkFixture(t)
-	newTagged := func(id string, amount uint64) types.Transfer {
+	sign := func(id string, amount uint64) []byte {
 		transfer := newPayment(id, 4, 2, amount)
-		transfer.Memo = "#11111111#22222222"
-		return transfer
+		transfer.SecondaryIDs[0] = "uetr-" + id
+		return f.signPayment(f.MemberKeys[4], transfer)
 	}
-	key := f.MemberKeys[4]
-	appendBlock(f.Sides[0], f.signPayment(key, newTagged("rejected", 2*testnet.DefaultBalance)), f.signPayment(key, newTagged("conflict", 1)),
-		f.signPayment(key, newTagged("repaid", 2)), f.signPayment(key, newTagged("untagged", 3)))
-	appendBlock(f.Sides[1], f.signPayment(key, newTagged("conflict", 4)), f.signPayment(key, newPayment("untagged", 4, 2, 6)))
+	appendBlock(f.Sides[0], sign("exported", 1), sign("rejected", 2*testnet.DefaultBalance))
+	appendBlock(f.Sides[1], sign("later-rejected", 2*testnet.DefaultBalance), sign("repaid", 2))
 	writeBranchHomes(t, f.Fork)
-	directory := testnet.Must(f.exportBlock(0, 1, ""))
+	directory := testnet.Must(f.exportBlock(0, 2, ""))
 	used := testnet.Must(usedids.Open(vfs.Default, directory+"/"+types.GenesisIDsFile, readExportedGenesis(directory).Predecessor.IDsHash))
 	defer used.Close()
-	// A marker of "untagged" would let 'marrow pay' repeat that payment under a fallback ID.
-	expectedUse := map[string]bool{"rejected": true, "conflict": true, "repaid": false, "untagged": false}
-	for item := range f.Sides[0].Blocks[1].Block.Items() {
-		if isExpected, exists := expectedUse[string(item.ID)]; exists {
-			markers := payfile.ListMarkerDigests(&item)
-			apitest.AssertEqual(t, "use of the markers of "+string(item.ID), len(testnet.Must(used.FindUsed(markers))) == len(markers), isExpected)
-		}
+	for id, isExpected := range map[string]bool{"exported": true, "rejected": false, "later-rejected": false, "repaid": false} {
+		indexes := testnet.Must(used.FindUsed([]types.IDDigest{types.NewIDDigest("member-4", "uetr-"+id)}))
+		apitest.AssertEqual(t, "use of the secondary ID of "+id, len(indexes) == 1, isExpected)
 	}
+	var repaidIDs []string
+	testnet.Must(0, successor.ReadRepayments(directory+"/"+successor.RepaymentsFile, successor.OwnerKeys{}, func(transfers []types.Transfer) {
+		repaidIDs = append(append(repaidIDs, transfers[0].ID), transfers[0].SecondaryIDs.List()...)
+	}))
+	apitest.AssertEqual(t, "IDs of the repayments", repaidIDs, []string{"transfer-2", "repaid", "uetr-repaid"})
 }
 
 func TestExportListsTheAccountsThatBothBranchesHaveSpent(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -16,12 +14,21 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
 // maxConcurrentAtomicRepayments bounds the all-or-nothing transactions that wait for their outcomes.
 const maxConcurrentAtomicRepayments = 32
+
+// The reasons for which "marrow genesis repay" does not send a transfer, besides those of package run.
+const (
+	// reasonPaymentNotRestored marks a return whose payment has another outcome on the successor.
+	reasonPaymentNotRestored = "payment_not_restored"
+	// reasonOtherMember marks a transfer of which a party has another owner key than the discarded blocks gave it.
+	reasonOtherMember = "other_member"
+)
 
 // repayment is one run of "marrow genesis repay". The ledger's outcomes say what earlier runs have paid.
 type repayment struct {
@@ -29,17 +36,12 @@ type repayment struct {
 	connection *connection
 	member     string
 	key        *types.PrivateKey
-	leases     *leaseClient
-	// checkTime is the time of a block that refuseRepeats has included.
-	checkTime time.Time
 	// remaining are the transfers without an outcome, in their original order. Each element is
 	// a single transfer or an all-or-nothing transaction.
 	remaining [][]types.Transfer
 	// originals are, by the ID of their return, the payments that other repayments have to restore first.
 	originals map[string]types.Transfer
 	ownerKeys successor.OwnerKeys
-	// memosByID has the member's repayments.
-	memosByID map[string]string
 	// refusals has, by ID, the reason for which a transfer without an outcome must not be sent.
 	refusals     map[string]string
 	settledCount int
@@ -68,8 +70,7 @@ func (a *app) newRepayCommand() *cobra.Command {
 			}
 			r := &repayment{
 				app: a, connection: c, member: member.Name, key: key, failures: []itemResult{},
-				ownerKeys: successor.OwnerKeys{}, memosByID: map[string]string{}, refusals: map[string]string{},
-				leases: &leaseClient{app: a, connection: c, member: member.Name, key: key},
+				ownerKeys: successor.OwnerKeys{}, refusals: map[string]string{},
 			}
 			if err := r.readTransfers(filepath.Join(arguments[0], successor.RepaymentsFile)); err != nil {
 				return err
@@ -89,7 +90,6 @@ func (r *repayment) readTransfers(path string) error {
 		}
 		r.remaining = append(r.remaining, transfers)
 		for _, transfer := range transfers {
-			r.memosByID[transfer.ID] = transfer.Memo
 			if originalID, isReturn := transfer.ParseReturn(); isReturn {
 				key := [2]string{transfer.To.Member, originalID}
 				returnIDs[key] = append(returnIDs[key], transfer.ID)
@@ -113,15 +113,7 @@ func (r *repayment) readTransfers(path string) error {
 
 // settleTransfers returns once no remaining transfer is funded.
 func (r *repayment) settleTransfers(ctx context.Context) error {
-	// A complete repayment needs no entries, which the node may have pruned.
-	if err := r.removeFinished(ctx); err != nil {
-		return err
-	}
-	if err := r.refuseRepeats(ctx); err != nil {
-		return err
-	}
-	defer r.releaseLeases(ctx)
-	for previousCount, leaseCount := -1, 0; ; {
+	for previousCount := -1; ; previousCount = len(r.remaining) {
 		members, err := r.connection.ListMembers(ctx)
 		if err != nil {
 			return err
@@ -137,16 +129,23 @@ func (r *repayment) settleTransfers(ctx context.Context) error {
 		if err != nil || len(funded) == 0 {
 			return err
 		}
-		if previousCount = -1; r.leases.held == nil {
-			leaseCount++
-			err = r.excludeOtherRuns(ctx)
-		} else if err = r.sendTransactions(ctx, funded); err == nil {
-			previousCount = len(r.remaining)
-		} else {
-			r.leases.held = nil // A lease with a transfer in flight must expire.
-		}
-		if err != nil && (!errors.Is(err, client.ErrMaxExpiry) || leaseCount == maxCheckAttempts) {
+		if err := r.sendTransactions(ctx, funded); err != nil {
 			return err
+		}
+	}
+}
+
+// refuseOtherMembers adds to refusals the remaining transfers of which a party's name belongs to another member on the successor.
+func (r *repayment) refuseOtherMembers(members []client.Member) {
+	isOtherMember := map[string]bool{}
+	for _, member := range members {
+		if keys := r.ownerKeys[member.Name]; keys != nil && !slices.Contains(keys, member.OwnerKey) {
+			isOtherMember[member.Name] = true
+		}
+	}
+	for _, transfer := range slices.Concat(r.remaining...) {
+		if isOtherMember[transfer.From.Member] || isOtherMember[transfer.To.Member] {
+			r.refusals[transfer.ID] = reasonOtherMember
 		}
 	}
 }
@@ -163,7 +162,7 @@ func (r *repayment) sendTransactions(ctx context.Context, funded [][]types.Trans
 		}
 		group.Go(func() error {
 			transaction := &types.Transaction{Member: r.member, IsAtomic: true, Transfers: transfers}
-			_, err := r.connection.ExecuteUntil(groupContext, r.key, transaction, r.leases.getMaxExpiry())
+			_, err := r.connection.Execute(groupContext, r.key, transaction)
 			r.connection.resetTimeout()
 			return err
 		})
@@ -171,35 +170,15 @@ func (r *repayment) sendTransactions(ctx context.Context, funded [][]types.Trans
 	if err := group.Wait(); err != nil || len(singleTransfers) == 0 {
 		return err
 	}
-	_, err := r.connection.PayUntil(ctx, r.key, singleTransfers, r.leases.getMaxExpiry(), func(int) { r.connection.resetTimeout() })
+	_, err := r.connection.Pay(ctx, r.key, singleTransfers, func(int) { r.connection.resetTimeout() })
 	return err
 }
 
-// lookUpTransfers returns the outcomes of transfers of one member. An ID with other content has an Error.
-func (r *repayment) lookUpTransfers(ctx context.Context, member string, transfers []types.Transfer) ([]client.Outcome, error) {
-	ids, outcomes := make([]string, len(transfers)), make([]client.Outcome, len(transfers))
-	for index := range ids {
-		ids[index], outcomes[index].Status = transfers[index].ID, types.StatusUnknown
-	}
-	// conflictingTags are those of the message payments that 'marrow pay' has settled here under another ID.
-	var conflictingTags sync.Map
-	run := paymentRun{app: r.app, connection: r.connection, member: member}
-	err := run.lookUpIDs(ctx, ids, func(index int, lookup *client.Lookup) error {
-		if receipt := lookup.Receipt; receipt != nil {
-			conflict := findConflict(r.connection.config.Genesis, receipt, &types.Transaction{Transfers: transfers[index:]})
-			outcomes[index] = client.Outcome{Status: receipt.Status, Reason: receipt.Reason, Error: conflict}
-			if conflict != nil && payfile.IsUniqueTag(receipt.Memo) {
-				conflictingTags.Store(receipt.Memo, conflict)
-			}
-		}
-		return nil
-	})
-	for index, transfer := range transfers {
-		if conflict, isPaid := conflictingTags.Load(transfer.Memo); isPaid {
-			outcomes[index].Error = conflict.(*client.Problem)
-		}
-	}
-	return outcomes, err
+// lookUpTransfers returns the results of transfers of one member. One of which an ID has another use is refused.
+func (r *repayment) lookUpTransfers(ctx context.Context, member string, transfers []types.Transfer) ([]run.Result, error) {
+	lookups := r.app.newRun(r.connection, member, payment.NewSignedFile(transfers, nil))
+	err := lookups.CheckPayments(ctx)
+	return lookups.Results, err
 }
 
 // updateOriginals removes the settled payments from originals, and adds the returns whose payments have failed to refusals.
@@ -215,7 +194,7 @@ func (r *repayment) updateOriginals(ctx context.Context) error {
 			return err
 		}
 		for index, id := range ids {
-			if status, _ := getStatus(&outcomes[index]); status == types.StatusSettled {
+			if status := outcomes[index].Status; status == types.StatusSettled {
 				delete(r.originals, id)
 			} else if status != types.StatusUnknown {
 				r.refusals[id] = reasonPaymentNotRestored
@@ -237,7 +216,7 @@ func (r *repayment) removeFinished(ctx context.Context) error {
 		var unsent []types.Transfer
 		previousFailureCount := len(r.failures)
 		for index, transfer := range transfers {
-			switch status, reason := getStatus(&outcomes[index]); {
+			switch status, reason := outcomes[index].Status, outcomes[index].Reason; {
 			case status == types.StatusSettled:
 				r.settledCount++
 			case status != types.StatusUnknown:

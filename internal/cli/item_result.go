@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
 // statusRefused marks a transfer that was not sent or whose ID has a receipt for other
 // content, or a refused operation without an amount.
-const statusRefused types.Status = "refused"
+const statusRefused = run.StatusRefused
 
 // itemResult is the output for one transfer or operation.
 type itemResult struct {
@@ -113,8 +114,9 @@ func findConflict(genesis *types.Genesis, receipt *types.Receipt, transaction *t
 		if receipt.Operation != nil && bytes.Equal(receipt.Operation.AppendItem(nil), operation.AppendItem(nil)) {
 			return nil
 		}
-	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && transfer == transaction.Transfers[0].WithoutDetails() {
+	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && receipt.SecondaryID == "" &&
+		bytes.Equal(transfer.AppendItem(nil), transaction.Transfers[0].AppendItem(nil)) {
 		return nil
 	}
-	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s", receipt.ID, receipt.Height, describeContent(receipt))
+	return run.NewConflictProblem(receipt)
 }

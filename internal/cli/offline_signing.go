@@ -27,6 +27,8 @@ type offlineSigning struct {
 	// lifetime is 0 unless --expires-in is given.
 	lifetime  time.Duration
 	blockTime time.Time
+	// protocolVersion selects the format of transfers.
+	protocolVersion uint8
 }
 
 func (o *offlineSigning) addFlags(command *cobra.Command, memberFlag string) {
@@ -43,6 +45,8 @@ func (o *offlineSigning) addFlags(command *cobra.Command, memberFlag string) {
 	})
 	command.Flags().TimeVar(&o.blockTime, "block-time", time.Time{}, []string{time.RFC3339},
 		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
+	command.Flags().Uint8Var(&o.protocolVersion, "protocol-version", uint8(types.MaxProtocolVersion()),
+		"when signing offline, the network's protocol `VERSION`, which 'marrow status' shows")
 }
 
 // computeExpiry also returns the unsigned approvals, if key needs any to sign until expiry.
@@ -76,8 +80,8 @@ func (a *app) addSignOnlyFlags(command *cobra.Command, s *submission, memberFlag
 		if *isSignOnly {
 			return a.signOffline(s, offline)
 		}
-		if slices.ContainsFunc([]string{memberFlag, "expires-in", "block-time"}, command.Flags().Changed) {
-			return newUsageError("--%s, --expires-in and --block-time need --sign-only", memberFlag)
+		if slices.ContainsFunc([]string{memberFlag, "expires-in", "block-time", "protocol-version"}, command.Flags().Changed) {
+			return newUsageError("--%s, --expires-in, --block-time and --protocol-version need --sign-only", memberFlag)
 		}
 		return a.runSubmission(ctx, s)
 	}
@@ -107,15 +111,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 		return err
 	}
 	transaction.Expiry, transaction.Approvals = expiry, approvals
-	var leases *leaseSignatures
-	if s.needsLease(genesis, transaction) {
-		leases = newLeaseSignatures(transaction, s.aliases)
-	}
-	if key.private != nil {
-		if err := leases.signLeases(genesis.Hash(), key.private, transaction); err != nil {
-			return err
-		}
-	}
+	transaction.SelectFormat(types.ProtocolVersion(offline.protocolVersion))
 	if approvals != nil {
 		if approvals.IsSingleKey {
 			if err := transaction.Approve(genesis.Hash(), key.private); err != nil {
@@ -123,7 +119,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 			}
 			a.printNote("A signature for over 5 minutes is valid only if --key is the owner key of %s.", member.Name)
 		}
-		return a.printApprovalRequest(genesis, transaction, s.aliases, leases)
+		return a.printApprovalRequest(genesis, transaction, s.legacyPayments)
 	}
 	signed, err := transaction.Sign(genesis.Hash(), key.private)
 	if err != nil {
@@ -133,7 +129,7 @@ func (a *app) signOffline(s *submission, offline offlineSigning) error {
 	if err != nil {
 		return err
 	}
-	document.Aliases, document.Lease = s.aliases, leases
+	document.LegacyPayments = s.legacyPayments
 	a.printNote("Submit it with 'marrow tx submit FILE' before %s. An owner key can sign for longer with --expires-in.",
 		formatTime(document.Expiry))
 	return a.printJSON(document)

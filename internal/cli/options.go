@@ -44,7 +44,6 @@ type app struct {
 	timeout time.Duration
 	// timeZone is nil unless --time-zone is given.
 	timeZone *time.Location
-	inFlight inFlightLists
 }
 
 func (a *app) addCommonFlags(flags *pflag.FlagSet) {

@@ -30,7 +30,8 @@ func (a *app) newPayCommand() *cobra.Command {
 
 The file is CSV or an .xlsx workbook with the columns id, to and amount, and optionally from,
 memo and currency; or it is a pain.001.001.03, pain.001.001.09 or pacs.008.001.08 message.
-Nothing is sent unless every row is valid.`
+Nothing is sent unless every row is valid. A payment of a message that repeats another gets
+its own status, and the others are paid.`
 	addKeyFlag(command, &flags.keyPath)
 	addSourceFlag(command, &flags.sourceAccount)
 	flags.addFlags(command)
@@ -55,20 +56,14 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 		return err
 	}
 	return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
-		run, err := a.preparePayments(ctx, c, flags, key)
+		r, err := a.preparePayments(ctx, c, flags, key)
 		if err != nil {
-			if run != nil {
-				run.unblockOtherRuns(ctx)
-			}
-			if err = fmt.Errorf("this run sent nothing: %w", err); run != nil && run.lacksOnlyLease {
-				return run.reportResults(err)
-			}
-			return err
+			return fmt.Errorf("this run sent nothing: %w", err)
 		}
 		if flags.isDryRun {
-			return run.reportPlan(ctx)
+			return r.reportPlan(ctx)
 		}
-		return run.reportResults(run.sendRemaining(ctx))
+		return r.reportResults(r.sendRemaining(ctx))
 	})
 }
 
@@ -84,10 +79,8 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		return nil, refusal
 	}
 	c.resetTimeout()
-	r := a.newPaymentRun(c, file, member.Name, key)
-	if r.isDryRun = flags.isDryRun; key.PublicKey() == member.OwnerKey {
-		r.paidDetails.key = key
-	}
+	r := &paymentRun{Run: a.newRun(c, member.Name, file), app: a, connection: c, key: key}
+	r.ConfirmedIDs = flags.confirmedIDs
 	if !flags.isDryRun {
 		r.results, r.inputComment = flags.selectResultsFile(file.Message != nil), flags.inputComment
 		err = r.results.checkWritable()
@@ -96,7 +89,10 @@ func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlag
 		members.Members, err = a.confirmAccounts(ctx, c, members, file.Transfers)
 	}
 	if err == nil && refusal == nil {
-		refusal, err = r.selectUnderLease(ctx, func() error { return r.checkRows(members.Members) })
+		// Only a node can fail these checks, and an earlier run may have paid the file.
+		if err = WithExitCode(ExitUnknownOutcome, r.CheckPayments(ctx)); err == nil {
+			refusal = r.checkRows(members.Members)
+		}
 		if err == nil && refusal == nil && (!flags.isDryRun || r.hasThresholdPayee(members.Members)) {
 			err = r.encryptRemaining(ctx)
 		}

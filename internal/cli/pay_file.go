@@ -14,14 +14,17 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"marlowe.example/marrow/internal/node/home"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
 // paymentFile holds the flags that select and interpret a payment file.
 type paymentFile struct {
-	path, sourceAccount, directoryPath, controlTotal string
-	options                                          payfile.Options
+	path, sourceAccount, directoryPath, controlTotal, confirmationPath string
+	options                                                            payment.Options
+	// confirmedIDs are read by readPayments.
+	confirmedIDs map[string]bool
 }
 
 // addFlags adds and returns the flags that interpret the file.
@@ -33,7 +36,6 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	flags.StringVar(&f.controlTotal, "control-total", "", "refuse the file unless its amounts add up to `AMOUNT`")
 	addCurrencyFlag(group, &options.Currency)
 	flags.StringSliceVar(&options.IgnoredColumns, "ignore-column", nil, "`NAME` of a column that does not affect the payments "+repeatableUsage)
-	flags.BoolVar(&options.HasTextIDs, "text-ids", false, "accept IDs such as 000123 and 2027.10, because no spreadsheet has rewritten them")
 	flags.StringVar(&options.Sheet, "sheet", "", "`NAME` of the workbook's sheet with the payments")
 	flags.Func("encoding", "`NAME` of the CSV's encoding, such as windows-1252 or shift_jis (default utf-8)", func(name string) (err error) {
 		if options.Encoding, err = htmlindex.Get(name); err != nil {
@@ -42,9 +44,9 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 		return nil
 	})
 	addChoiceFlag(group, &options.DecimalSeparator, "decimal-separator", "`CHARACTER` that resolves amounts such as 1,234", ".", ",")
-	addChoiceFlag(group, &options.AmountUnit, "amount-unit", "`UNIT` of amounts such as 0000056789", payfile.UnitMajor, payfile.UnitMinor)
-	addChoiceFlag(group, &options.IDElement, "id-element",
-		"`ELEMENT` under which an earlier release or another file has paid this ISO 20022 message", payfile.IDElements...)
+	addChoiceFlag(group, &options.AmountUnit, "amount-unit", "`UNIT` of amounts such as 0000056789", table.UnitMajor, table.UnitMinor)
+	flags.StringVar(&f.confirmationPath, "confirm-new", "",
+		"`FILE` with one ID per line: payments that resemble earlier ones, and that you have found to be new")
 	command.Flags().AddFlagSet(flags)
 	return flags
 }
@@ -69,11 +71,11 @@ func resolveCurrency(flagValue string, genesis *types.Genesis) (string, error) {
 	return code, nil
 }
 
-// readPayments returns what payfile.Read returns.
-func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payfile.File, error) {
+// readPayments returns what payment.Read returns.
+func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payment.File, error) {
 	options := f.options
 	options.Decimals, options.Now = genesis.Decimals, time.Now()
-	var currencyErr, sourceErr, totalErr, directoryErr error
+	var currencyErr, sourceErr, totalErr, directoryErr, confirmationErr error
 	options.Currency, currencyErr = resolveCurrency(options.Currency, genesis)
 	options.IsSourceStated, options.IsCurrencyFixed = f.sourceAccount != "", genesis.Currency != ""
 	options.Source, sourceErr = parseSourceAccount(f.sourceAccount, member)
@@ -81,12 +83,15 @@ func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payf
 		options.ControlTotal, totalErr = parsePositiveAmount("--control-total", f.controlTotal, genesis)
 	}
 	if f.directoryPath != "" {
-		options.Directory, directoryErr = readStream(f.directoryPath, payfile.ReadDirectory)
+		options.Directory, directoryErr = readStream(f.directoryPath, table.ReadDirectory)
 	}
-	if err := cmp.Or(currencyErr, sourceErr, totalErr, directoryErr); err != nil {
+	if f.confirmationPath != "" {
+		f.confirmedIDs, confirmationErr = readStream(f.confirmationPath, payment.ReadIDs)
+	}
+	if err := cmp.Or(currencyErr, sourceErr, totalErr, directoryErr, confirmationErr); err != nil {
 		return nil, err
 	}
-	return readStream(resolveInput(f.path), func(input io.Reader) (*payfile.File, error) { return payfile.Read(input, options) })
+	return readStream(resolveInput(f.path), func(input io.Reader) (*payment.File, error) { return payment.Read(input, options) })
 }
 
 // readStream passes the file at path to read, and adds path to its error.

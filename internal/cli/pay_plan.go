@@ -7,7 +7,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -18,6 +18,14 @@ type paymentPlan struct {
 	Amount        string         `json:"amount"`
 	Shortfalls    []shortfall    `json:"insufficient_funds,omitempty"`
 	Transfers     []transferView `json:"transfers"`
+	Refusals      []refusalView  `json:"refusals,omitempty"`
+}
+
+// refusalView is a payment of a message that would not be sent, and has no outcome of its own.
+type refusalView struct {
+	ID     string `json:"id"`
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
 }
 
 // shortfall is a source account whose balance is less than its remaining rows.
@@ -36,9 +44,15 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	remaining := r.ListRemaining()
 	plan := paymentPlan{
-		RowCount: len(r.Transfers), RepeatedCount: len(r.Transfers) - len(r.remaining), Amount: r.formatSum(payfile.SumAmounts(r.remaining)),
-		Shortfalls: shortfalls, Transfers: buildTransferViews(r.remaining, r.connection.config.Genesis.Decimals),
+		RowCount: len(r.Transfers), RepeatedCount: r.SummarizeResults().RepeatedCount,
+		Amount: r.formatSum(table.SumAmounts(remaining)), Shortfalls: shortfalls, Transfers: buildTransferViews(remaining, r.Genesis.Decimals),
+	}
+	for index, result := range r.Results {
+		if result.Cause != nil {
+			plan.Refusals = append(plan.Refusals, refusalView{r.Transfers[index].ID, result.Reason, result.Cause.Error()})
+		}
 	}
 	failures := []error{r.app.printResult(plan, func() {
 		rows := []row{{"ID", "FROM", "TO", "AMOUNT", "MEMO"}}
@@ -46,8 +60,11 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 			rows = append(rows, row{view.ID, view.From, view.To, view.Amount, view.Memo})
 		}
 		r.app.printTable(rows...)
-		r.app.printLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.", plan.RowCount, len(r.remaining), plan.Amount)
+		r.app.printLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.", plan.RowCount, len(r.RemainingIndexes), plan.Amount)
 	})}
+	if len(plan.Refusals) > 0 {
+		failures = append(failures, fmt.Errorf("%d payments would be refused:\n%s", len(plan.Refusals), r.ListCauses()))
+	}
 	for _, s := range shortfalls {
 		failures = append(failures, fmt.Errorf("insufficient funds: %v has %s, but its rows need %s", s.Account, s.Balance, s.Required))
 	}
@@ -57,10 +74,10 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 // findShortfalls does not count what the file pays into a source account, because rows settle in any order.
 func (r *paymentRun) findShortfalls(ctx context.Context) (shortfalls []shortfall, err error) {
 	var accounts []types.Account
-	debits := map[types.Account]*payfile.Sum{}
-	for _, transfer := range r.remaining {
+	debits := map[types.Account]*table.Sum{}
+	for _, transfer := range r.ListRemaining() {
 		if debits[transfer.From] == nil {
-			accounts, debits[transfer.From] = append(accounts, transfer.From), new(payfile.Sum)
+			accounts, debits[transfer.From] = append(accounts, transfer.From), new(table.Sum)
 		}
 		debits[transfer.From].AddAmount(transfer.Amount)
 	}
@@ -72,7 +89,7 @@ func (r *paymentRun) findShortfalls(ctx context.Context) (shortfalls []shortfall
 		return nil, err
 	}
 	for index, account := range accounts {
-		balance, err := types.ParseAmount(response.Balances[index], r.connection.config.Genesis.Decimals)
+		balance, err := types.ParseAmount(response.Balances[index], r.Genesis.Decimals)
 		if err != nil {
 			return nil, fmt.Errorf("balance of %v: %w", account, err)
 		}
@@ -85,12 +102,12 @@ func (r *paymentRun) findShortfalls(ctx context.Context) (shortfalls []shortfall
 
 // checkRestrictions fails if a suspension or a limit of the key would reject a remaining row.
 func (r *paymentRun) checkRestrictions(ctx context.Context) error {
-	member, err := r.connection.GetMember(ctx, r.member)
+	member, err := r.connection.GetMember(ctx, r.Member)
 	if err != nil {
 		return err
 	}
-	if member.IsSuspended && len(r.remaining) > 0 {
-		return fmt.Errorf("%v: member %q cannot pay", types.OutcomeMemberSuspended, r.member)
+	if member.IsSuspended && len(r.RemainingIndexes) > 0 {
+		return fmt.Errorf("%v: member %q cannot pay", types.OutcomeMemberSuspended, r.Member)
 	}
 	if limit := findElement(member.KeyLimits, func(limit apitypes.KeyLimit) bool { return limit.Key == r.key.PublicKey() }); limit != nil {
 		return r.checkKeyLimit(limit)
@@ -99,7 +116,7 @@ func (r *paymentRun) checkRestrictions(ctx context.Context) error {
 }
 
 func (r *paymentRun) checkKeyLimit(described *apitypes.KeyLimit) error {
-	decimals := r.connection.config.Genesis.Decimals
+	decimals := r.Genesis.Decimals
 	parseLimit := func(text string) (uint64, error) {
 		if text == "" {
 			return types.NoAmountLimit, nil
@@ -112,13 +129,13 @@ func (r *paymentRun) checkKeyLimit(described *apitypes.KeyLimit) error {
 		return fmt.Errorf("limits of key %v: %w", described.Key, err)
 	}
 	limit, problems := types.KeyLimit{Accounts: described.Accounts, MaxPerTransfer: maxPerTransfer}, r.NewRowErrors()
-	for position, transfer := range r.remaining {
+	for position, transfer := range r.ListRemaining() {
 		if !limit.AllowsTransfer(transfer.From.Number, transfer.Amount) {
-			problems.Add(r.RowNumbers[r.remainingIndexes[position]], fmt.Errorf("%v: --key may not pay %s from %v; 'marrow member keys %s' shows its limits",
-				types.OutcomeKeyLimitExceeded, types.FormatAmount(transfer.Amount, decimals), transfer.From, r.member))
+			problems.Add(r.RowNumbers[r.RemainingIndexes[position]], fmt.Errorf("%v: --key may not pay %s from %v; 'marrow member keys %s' shows its limits",
+				types.OutcomeKeyLimitExceeded, types.FormatAmount(transfer.Amount, decimals), transfer.From, r.Member))
 		}
 	}
-	if sum := payfile.SumAmounts(r.remaining); described.RemainingPerDay != "" && sum.Exceeds(dailyRemainder) {
+	if sum := table.SumAmounts(r.ListRemaining()); described.RemainingPerDay != "" && sum.Exceeds(dailyRemainder) {
 		dailyErr = fmt.Errorf("%v: --key has %s left of its daily limit of %s, but the rows need %s",
 			types.OutcomeKeyLimitExceeded, described.RemainingPerDay, described.MaxPerDay, r.formatSum(sum))
 	}

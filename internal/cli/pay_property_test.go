@@ -7,22 +7,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
-	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/xuri/excelize/v2"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/charmap"
-	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/unicode/norm"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -31,297 +23,266 @@ import (
 
 var paySeedFactor = flag.Uint64("pay-seed-factor", 1, "multiplier of the seed counts of the payment file property tests")
 
-// propertyRow is one payment. No other has its amount, which identifies it under any ID.
-type propertyRow struct {
-	id, memo string
-	to       types.Account
-	amount   uint64
+// The formats of a paymentProperty.
+const (
+	formatTable   = "table"
+	formatPain    = "pain.001"
+	formatPacs    = "pacs.008"
+	propertyCount = 4
+)
+
+// savedIDsByFormat has, for the format of an unstable ID, those in which spreadsheets of several locales save it.
+var savedIDsByFormat = map[string][]string{
+	"000%d": {"%d"}, "CHF0%d": {"CHF %d.00", "CHF0%d"}, "%d.10": {"%d.1", "%d,1"}, "%dE01": {"%d0"},
+	"Müller-%d": {"MÃ¼ller-%d", "M?ller-%d", "Mu\u0308ller-%d"}, "Jan-%d": {"01/01/%d", "1. Jan %d", "janv.-%d"}, "(%d)": {"-%d"},
 }
+
+// propertyPayment is one payment. No other has its amount, which identifies it under any ID.
+type propertyPayment struct {
+	number int
+	// idFormat is that of its row's ID. keptReferences are those that each export of its message keeps.
+	idFormat, keptReferences string
+	ageDays                  int
+}
+
+func (p propertyPayment) formatAmount() string { return fmt.Sprintf("%d.25", p.number) }
 
 // paymentProperty pays forms of one file, and checks the ledger and the results after each run.
 type paymentProperty struct {
 	*reportingFixture
-	random *rand.Rand
-	flags  string
-	rows   []propertyRow
-	// exportCount gives each pacs.008 export new UETRs.
+	random        *rand.Rand
+	format, flags string
+	// exportCount gives each export its own MsgId and new references.
 	exportCount int
-	// paidIDs are those that the latest countPayments has read.
-	paidIDs []string
+	// confirmingExports has, by payment number, the export that was answered with ACSC.
+	confirmingExports sync.Map
+}
+
+// propertyFile is one export of payments.
+type propertyFile struct {
+	content      []byte
+	payments     []propertyPayment
+	exportNumber int
 }
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func newPaymentProperty(t *testing.T, seed uint64, rowCount int) *paymentProperty {
-	f, ownerFlags, paymentKeyFlags := newTwoKeyFixture(t)
-	p := &paymentProperty{reportingFixture: f, random: rand.New(rand.NewPCG(seed, 0))}
-	p.flags = pickElement(p.random, ownerFlags, paymentKeyFlags) + " --text-ids"
-	for number := 1; number <= rowCount; number++ {
-		idFormat := pickElement(p.random, "inv-%d", "10%d", "0020%d", "30%d.000", "2027-0%d", "2027-02-0%d", "Müller-Jörg-%d", "Łukasz-%d", "Счет-%d")
-		p.rows = append(p.rows, propertyRow{
-			id: fmt.Sprintf(idFormat, number), memo: pickElement(p.random, "", "Rent", "Grüße, Ann"),
-			to: testnet.NewAccount(1, p.random.Uint32N(4)), amount: uint64(number)*1000_00 + p.random.Uint64N(1000_00),
-		})
-	}
-	return p
+func newPaymentProperty(t *testing.T, seed uint64) *paymentProperty {
+	f, flags := newPayingFixture(t)
+	format := []string{formatTable, formatPain, formatPacs}[seed%3]
+	return &paymentProperty{reportingFixture: f, random: rand.New(rand.NewPCG(seed, 0)), format: format, flags: flags}
 }
 
-// rewriteID returns id as a program may save it. variant selects the program's locale or encoding.
-func rewriteID(id, program string, variant int) string {
-	legacy := []encoding.Encoding{charmap.Windows1250, charmap.Windows1251, charmap.Macintosh, unicode.UTF8}[variant]
-	switch program {
-	case "spreadsheet":
-		if number, err := strconv.ParseFloat(id, 64); err == nil {
-			return strconv.FormatFloat(number, 'f', -1, 64)
+// generatePayments returns the rents of one month. Unless areStable is set, some rows have unstable IDs.
+func (p *paymentProperty) generatePayments(firstNumber, ageDays int, areStable bool) (payments []propertyPayment) {
+	idFormats := []string{"%d", "inv-%d", "Rent %d", "2027-%d"}
+	if !areStable {
+		idFormats = append(idFormats, "000%d", "CHF0%d", "%d.10", "%dE01", "Müller-%d", "Jan-%d", "(%d)")
+	}
+	for number := firstNumber; number < firstNumber+propertyCount; number++ {
+		keptReferences := pickElement(p.random, "UETR", "EndToEndId date", "InstrId date", "text date", "TxId EndToEndId", "TxId")
+		if p.format == formatPain {
+			keptReferences = pickElement(p.random, "UETR", "EndToEndId", "InstrId date", "text date")
 		}
-		for _, layout := range []string{"2006-01", time.DateOnly} {
-			if date, err := time.Parse(layout, id); err == nil && variant == 0 && layout == "2006-01" {
-				return date.Format("Jan-06")
-			} else if err == nil {
-				return date.Format([]string{"1/2/2006", "02.01.2006", "02/01/06", "2-Jan-06"}[variant])
-			}
+		payments = append(payments, propertyPayment{number, pickElement(p.random, idFormats...), keptReferences, ageDays})
+	}
+	return payments
+}
+
+func (p *paymentProperty) exportFile(payments []propertyPayment, isChanged bool) propertyFile {
+	p.exportCount++
+	file := propertyFile{payments: slices.Clone(payments), exportNumber: p.exportCount}
+	p.random.Shuffle(len(payments), func(i, j int) { file.payments[i], file.payments[j] = file.payments[j], file.payments[i] })
+	if p.format == formatTable {
+		file.content = p.exportTable(file.payments, isChanged)
+		return file
+	}
+	var exports []testPayment
+	for _, payment := range file.payments {
+		exports = append(exports, p.exportPayment(payment))
+	}
+	formatMessage := map[string]func(string, ...testPayment) []byte{formatPain: formatPain001, formatPacs: formatPacs008}[p.format]
+	file.content = p.encodeText(formatMessage(fmt.Sprint("export-", p.exportCount), exports...))
+	return file
+}
+
+// exportPayment renews, omits or respells everything that is not among the keptReferences of payment.
+func (p *paymentProperty) exportPayment(payment propertyPayment) testPayment {
+	isKept := func(name string) bool { return strings.Contains(payment.keptReferences, name) }
+	newNumber := 1000*p.exportCount + payment.number
+	export := testPayment{amount: payment.formatAmount() + pickElement(p.random, "", "0"), ageDays: payment.ageDays}
+	export.uetrNumber, export.instructionID = newNumber, pickElement(p.random, "", fmt.Sprint("line-", newNumber))
+	export.trailer = pickElement(p.random, "", "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>", "<Purp><Cd>RENT</Cd></Purp>")
+	if p.format == formatPacs {
+		export.transactionID = pickElement(p.random, "", fmt.Sprint("tx-", newNumber))
+		export.account = pickElement(p.random, "<Id><IBAN>DE021</IBAN></Id>", "<Id><Othr><Id>de02 1</Id></Othr></Id>")
+	}
+	switch {
+	case isKept("UETR"):
+		export.uetrNumber, export.endToEndID = payment.number, pickElement(p.random, "", fmt.Sprint("ref-", newNumber))
+	case isKept("EndToEndId") && p.format == formatPain:
+		export.endToEndID, export.uetrNumber = fmt.Sprint("RENT-", payment.number), pickElement(p.random, 0, newNumber)
+	case isKept("EndToEndId"):
+		export.endToEndID, export.uetrNumber = "RENT", pickElement(p.random, newNumber, newNumber+500)
+	case isKept("InstrId"):
+		export.instructionID, export.uetrNumber = fmt.Sprint(payment.number), pickElement(p.random, 0, newNumber)
+	case isKept("text"):
+		export.instructionID, export.trailer = "", "<RmtInf><Ustrd>"+pickElement(p.random, "März", "Ma\u0308rz")+"</Ustrd></RmtInf>"
+	}
+	if isKept("TxId") {
+		export.transactionID, export.uetrNumber = fmt.Sprint("tx-", payment.number), pickElement(p.random, 0, newNumber)
+	}
+	if !isKept("date") {
+		export.ageDays += p.random.IntN(3)
+	}
+	return export
+}
+
+func (p *paymentProperty) exportTable(payments []propertyPayment, isChanged bool) []byte {
+	rows, order := [][]string{{"id", "to", "amount"}}, p.random.Perm(3)
+	decimalSeparator := pickElement(p.random, ".", ",")
+	for _, payment := range payments {
+		idFormat := payment.idFormat
+		if saved := savedIDsByFormat[idFormat]; saved != nil && isChanged {
+			idFormat = pickElement(p.random, saved...)
 		}
-	case "wrong decoder":
-		if encoded, err := legacy.NewEncoder().String(id); err == nil {
-			return testnet.Must(charmap.Windows1252.NewDecoder().String(encoded))
-		}
-	case "lossy encoder":
-		return strings.Map(func(character rune) rune {
-			if _, isEncodable := charmap.Windows1252.EncodeRune(character); !isEncodable {
-				return '?'
-			}
-			return character
-		}, id)
-	case "normalizer":
-		return strings.Replace(id, "ö", norm.NFD.String("ö"), 1)
+		amount := strings.Replace(payment.formatAmount(), ".", decimalSeparator, 1)
+		rows = append(rows, []string{fmt.Sprintf(idFormat, payment.number), "member-1", amount})
 	}
-	return id
-}
-
-func (p *paymentProperty) rewriteRows() []propertyRow {
-	rows := slices.Clone(p.rows)
-	program, variant := pickElement(p.random, "none", "spreadsheet", "wrong decoder", "lossy encoder", "normalizer"), p.random.IntN(4)
-	for index := range rows {
-		rows[index].id = rewriteID(rows[index].id, program, variant)
-	}
-	return rows
-}
-
-func (p *paymentProperty) formatCSV(rows []propertyRow) (file []byte, flags string) {
-	var text bytes.Buffer
-	writer, order := csv.NewWriter(&text), p.random.Perm(4)
-	writer.Comma, writer.UseCRLF = pickElement(p.random, ',', ';', '\t'), p.random.IntN(2) == 0
-	writeCells := func(cells ...string) {
-		testnet.Must(0, writer.Write([]string{cells[order[0]], cells[order[1]], cells[order[2]], cells[order[3]]}))
-	}
-	writeCells("id", "to", "amount", "memo")
-	for _, row := range rows {
-		writeCells(row.id, row.to.String(), types.FormatAmount(row.amount, 2), row.memo)
-	}
-	writer.Flush()
-	name := pickElement(p.random, "utf-8", "windows-1252", "windows-1250")
-	if encoded, err := testnet.Must(htmlindex.Get(name)).NewEncoder().Bytes(text.Bytes()); err == nil && name != "utf-8" {
-		return encoded, " --encoding " + pickElement(p.random, name, "windows-1252")
-	}
-	return p.encodeUnicode(text.Bytes()), ""
-}
-
-func (p *paymentProperty) encodeUnicode(text []byte) []byte {
-	return testnet.Must(pickElement(p.random, unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM)).NewEncoder().Bytes(text))
-}
-
-func formatWorkbook(rows []propertyRow) []byte {
-	workbook := excelize.NewFile()
-	testnet.Must(0, workbook.SetSheetRow("Sheet1", "A1", &[]any{"id", "to", "amount", "memo"}))
 	for index, row := range rows {
-		testnet.Must(0, workbook.SetSheetRow("Sheet1", fmt.Sprint("A", index+2), &[]any{row.id, row.to.String(), float64(row.amount) / 100, row.memo}))
+		rows[index] = []string{row[order[0]], row[order[1]], row[order[2]]}
+	}
+	if p.random.IntN(3) == 0 {
+		return formatWorkbook(rows)
+	}
+	var text bytes.Buffer
+	writer := csv.NewWriter(&text)
+	writer.Comma, writer.UseCRLF = pickElement(p.random, ',', ';', '\t'), p.random.IntN(2) == 0
+	testnet.Must(0, writer.WriteAll(rows))
+	return p.encodeText(text.Bytes())
+}
+
+// formatWorkbook stores each integer as a number.
+func formatWorkbook(rows [][]string) []byte {
+	workbook := excelize.NewFile()
+	for index, row := range rows {
+		var cells []any
+		for _, text := range row {
+			if number, err := strconv.Atoi(text); err == nil && strconv.Itoa(number) == text {
+				cells = append(cells, number)
+			} else {
+				cells = append(cells, text)
+			}
+		}
+		testnet.Must(0, workbook.SetSheetRow("Sheet1", fmt.Sprint("A", index+1), &cells))
 	}
 	return testnet.Must(workbook.WriteToBuffer()).Bytes()
 }
 
-var paymentElementPattern = regexp.MustCompile(`(?s)<CdtTrfTxInf>.*</CdtTrfTxInf>`)
-
-// replacePayments returns message with payments instead of its one payment.
-func replacePayments(message, payments []byte, paymentCount int) []byte {
-	return bytes.Replace(paymentElementPattern.ReplaceAllLiteral(message, payments), []byte("Txs>1<"), fmt.Appendf(nil, "Txs>%d<", paymentCount), 1)
+func (p *paymentProperty) encodeText(text []byte) []byte {
+	encoding := pickElement(p.random, unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM))
+	return testnet.Must(encoding.NewEncoder().Bytes(text))
 }
 
-func (p *paymentProperty) formatMessage(rows []propertyRow, isInterbank bool) []byte {
-	var message, payments []byte
-	p.exportCount++
-	for index, row := range rows {
-		payment := testPayment{
-			endToEndID: row.id, account: "<Id><Othr><Id>" + row.to.String() + "</Id></Othr></Id>", trailer: "<RmtInf><Ustrd>" + row.memo + "</Ustrd></RmtInf>",
-		}
-		if message = payment.formatPain001(); isInterbank {
-			payment.transactionID, payment.uetrNumber, payment.ageDays = fmt.Sprint("tx-", index), 100*p.exportCount+index, p.exportCount%3
-			message = payment.formatPacs008()
-		}
-		payments = append(payments, bytes.Replace(paymentElementPattern.Find(message), []byte("900.00"), []byte(types.FormatAmount(row.amount, 2)), 1)...)
-	}
-	message = replacePayments(message, payments, len(rows))
-	message = append([]byte(`<?xml version="1.0" encoding="`+pickElement(p.random, "UTF-8", "ISO-8859-1")+`"?>`), message...)
-	return p.encodeUnicode(message)
-}
-
-func (p *paymentProperty) formatAnyFile(rows []propertyRow) (file []byte, flags string) {
-	switch format := pickElement(p.random, "CSV", "CSV", "workbook", "pain.001", "pacs.008"); format {
-	case "CSV":
-		return p.formatCSV(rows)
-	case "workbook":
-		return formatWorkbook(rows), ""
-	default:
-		return p.formatMessage(rows, format == "pacs.008"), ""
-	}
-}
-
-// countPayments returns how often each row was paid, and fails the test if a transfer is that of no row.
-func (p *paymentProperty) countPayments() []int {
-	counts := make([]int, len(p.rows))
-	p.paidIDs = nil
+// countPayments returns the number of transfers of each amount.
+func (p *paymentProperty) countPayments() map[string]int {
+	counts := map[string]int{}
 	for _, entry := range testnet.Must(p.node.Client.ListEntries(p.Context(), client.EntryQuery{Member: "member-0"})).Entries {
-		index := slices.IndexFunc(p.rows, func(row propertyRow) bool {
-			return row.to == entry.To && types.FormatAmount(row.amount, 2) == entry.Amount
-		})
-		if index < 0 {
-			p.Fatalf("ID %q has paid %s to %v, which no row has", entry.ID, entry.Amount, entry.To)
-		}
-		counts[index]++
-		p.paidIDs = append(p.paidIDs, entry.ID)
+		counts[entry.Amount]++
 	}
 	return counts
 }
 
-// runPay returns the error of "marrow pay" with arguments.
-func (f *reportingFixture) runPay(arguments string) error {
-	return runOffline(f.T, func(a *app) *cobra.Command {
-		command := a.newPayCommand()
-		a.addCommonFlags(command.Flags())
-		return command
-	}, arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
-}
-
-// payFile runs file, which has the first rowCount rows or, if it is truncated, fewer. It returns whether the run succeeded.
-func (p *paymentProperty) payFile(file []byte, flags string, rowCount int, isTruncated bool) bool {
-	path, countsBefore := p.writeFile(file), p.countPayments()
-	err := p.runPay(path + p.flags + flags + " --results " + path + ".results")
+// payFile runs file, checks the properties, and returns the run's error. It is safe for concurrent use.
+func (p *paymentProperty) payFile(file propertyFile) error {
+	path := p.writeFile(file.content)
+	err := p.runPay(path + p.flags + " --results " + path + ".results")
 	results, _ := os.ReadFile(path + ".results")
-	confirmedCount, counts := bytes.Count(results, []byte(",settled,"))+bytes.Count(results, []byte("<TxSts>ACSC")), p.countPayments()
-	switch {
-	case slices.Max(counts) > 1:
-		p.Fatalf("the rows were paid %v times, under the IDs %q", counts, p.paidIDs)
-	case slices.Contains(counts[:confirmedCount], 0), err == nil && !isTruncated && confirmedCount != rowCount:
-		p.Fatalf("%d rows are confirmed, and the rows were paid %v times after%s %q", confirmedCount, counts, flags, file)
-	case err != nil && (getExitCode(err) != ExitFailure || confirmedCount > 0 || !slices.Equal(counts, countsBefore)):
-		p.Fatalf("error is %v, expected a refusal that sends nothing, for%s %q", err, flags, file)
+	statuses, counts := parseStatuses(results), p.countPayments()
+	if rows, _ := csv.NewReader(bytes.NewReader(results)).ReadAll(); p.format == formatTable && len(rows) > 0 {
+		for _, row := range rows[1:] {
+			statuses = append(statuses, row[slices.Index(rows[0], "status")])
+		}
 	}
-	return err == nil
+	for amount, count := range counts {
+		if count > 1 || !strings.HasSuffix(amount, ".25") {
+			p.Errorf("%s is paid %d times after %q", amount, count, file.content)
+		}
+	}
+	for index, payment := range file.payments {
+		isConfirmed := index < len(statuses) && (statuses[index] == "ACSC" || statuses[index] == string(types.StatusSettled))
+		if (isConfirmed && counts[payment.formatAmount()] == 0) || (err == nil && !isConfirmed) {
+			p.Errorf("payment %d has the statuses %q and %d transfers, and the error is %v", index, statuses, counts[payment.formatAmount()], err)
+		}
+		if isConfirmed && p.format != formatTable {
+			if other, _ := p.confirmingExports.LoadOrStore(payment.number, file.exportNumber); other != file.exportNumber {
+				p.Errorf("the exports %d and %d are both confirmed for payment %d", other, file.exportNumber, payment.number)
+			}
+		}
+	}
+	return err
 }
 
-func TestChangedFilesPayEachRowOnce(t *testing.T) {
-	const seedCount, runCount = 60, 8
+// payConcurrently runs first, and changed exports of its payments and of each alone, since one row can refuse a table.
+func (p *paymentProperty) payConcurrently(first propertyFile) {
+	files := []propertyFile{first, p.exportFile(first.payments, true), p.exportFile(first.payments, true)}
+	for index := range first.payments {
+		files = append(files, p.exportFile(first.payments[index:index+1], true))
+	}
+	var group sync.WaitGroup
+	for _, file := range files {
+		group.Go(func() { _ = p.payFile(file) }) // A repeat may fail.
+	}
+	group.Wait()
+}
+
+func TestChangedFilesPayEachPaymentOnce(t *testing.T) {
+	const seedCount, firstNumber, monthDays = 24, 101, 31
 	for seed := range seedCount * *paySeedFactor {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			p := newPaymentProperty(t, seed, 3)
-			paidCount := 0
-			for range runCount {
-				// One refused row refuses a file, so short files test each row on its own.
-				rows := p.rewriteRows()[:1+p.random.IntN(len(p.rows))]
-				if file, flags := p.formatAnyFile(rows); p.payFile(file, flags, len(rows), false) {
-					paidCount = max(paidCount, len(rows))
+			p := newPaymentProperty(t, seed)
+			stages := []func(){func() {}, p.outlastIDWindow, func() { p.hideReceipts(false) }, func() { p.hideReceipts(true) }}
+			var earlierFiles []propertyFile
+			for month, startStage := range stages {
+				startStage()
+				for _, file := range earlierFiles {
+					p.payConcurrently(file)
 				}
-			}
-			// The rows that no run has paid are still payable as a clean file.
-			for _, row := range p.rows[paidCount:] {
-				p.runCommand(ExitSuccess, "pay "+p.writeFile(formatWorkbook([]propertyRow{row}))+p.flags)
-			}
-			if counts := p.countPayments(); slices.Min(counts) != 1 || slices.Max(counts) != 1 {
-				t.Errorf("the rows were paid %v times, expected once each", counts)
-			}
-		})
-	}
-}
-
-func TestChangedFilesPayNoPrunedRowAgain(t *testing.T) {
-	const seedCount, runCount = 30, 6
-	for seed := range seedCount * *paySeedFactor {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			p := newPaymentProperty(t, seed, 1)
-			p.pruneEntries(p.network.Now())
-			if !p.payFile(formatWorkbook(p.rows), "", 1, false) {
-				t.Fatalf("the new ID %q is refused", p.rows[0].id)
-			}
-			for range runCount {
-				file, flags := p.formatAnyFile(p.rewriteRows())
-				p.payFile(file, flags, 1, false)
+				ageDays := (len(stages) - month) * monthDays
+				contested := p.exportFile(p.generatePayments(firstNumber+20*month, ageDays, false), false)
+				p.payConcurrently(contested)
+				for _, payment := range contested.payments {
+					if savedIDsByFormat[payment.idFormat] == nil || p.format != formatTable {
+						if count := p.countPayments()[payment.formatAmount()]; count != 1 {
+							t.Errorf("%+v is paid %d times, expected once", payment, count)
+						}
+					}
+				}
+				rents := p.exportFile(p.generatePayments(firstNumber+20*month+10, ageDays, true), false)
+				if err := p.payFile(rents); err != nil {
+					t.Errorf("the rents of month %d: %v", month, err)
+				}
+				earlierFiles = []propertyFile{contested, rents}
 			}
 		})
 	}
 }
 
 func TestFileTruncatedAtAnyBytePaysOnlyItsRows(t *testing.T) {
-	for seed := range 8 * *paySeedFactor {
-		for _, isPaidFirst := range []bool{false, true} {
-			t.Run(fmt.Sprint("seed ", seed, ", paid first ", isPaidFirst), func(t *testing.T) {
-				p := newPaymentProperty(t, seed, 2)
-				file, flags := p.formatCSV(p.rows)
-				minLength := 0
-				switch seed % 8 {
-				case 0:
-					file, flags = testPayment{endToEndID: "rent"}.formatPain001(), ""
-					p.rows = []propertyRow{{to: testnet.NewAccount(1, 0), amount: 900_00}}
-				case 6:
-					p.rows = p.rows[:1]
-					file, flags = p.formatMessage(p.rows, true), ""
-				case 7:
-					// A workbook is read from its end, so every shorter prefix fails as one of these does.
-					const testedSuffixBytes = 128
-					file, flags = formatWorkbook(p.rows), ""
-					minLength = len(file) - testedSuffixBytes
-				}
-				if isPaidFirst {
-					// An encoding can make the file itself unpayable.
-					if !p.payFile(file, flags, len(p.rows), false) && !p.payFile(formatWorkbook(p.rows), "", len(p.rows), false) {
-						t.Fatal("the whole file is refused")
-					}
-				}
-				for length := minLength; length <= len(file); length++ {
-					p.payFile(file[:length], flags, len(p.rows), length < len(file))
-				}
-			})
-		}
-	}
-}
-
-func TestRowThatLibreOfficeHasSavedIsNotPaidAgain(t *testing.T) {
-	if _, err := exec.LookPath("soffice"); err != nil {
-		t.Skip("LibreOffice is not installed")
-	}
-	ids := strings.Split("000123|2027.10|27E01|1,001|$5|7%|(42)|2027-01-31|1/2/27|Jan-27|10:30|2027-02-03T04:05:06|true|12345678901234567890|Müller", "|")
-	p, directory := newPaymentProperty(t, 0, 0), t.TempDir()
-	text := "id,to,amount,memo\n"
-	for index, id := range ids {
-		p.rows = append(p.rows, propertyRow{id: id, to: testnet.NewAccount(1, 0), amount: uint64(index+1) * 1_00})
-		text += fmt.Sprintf("%q,member-1/0,%d.00,Rent\n", id, index+1)
-	}
-	if !p.payFile([]byte(text), "", len(ids), false) {
-		t.Fatal("the original file is refused")
-	}
-	inputPath, outputDirectory := filepath.Join(directory, "rows.csv"), filepath.Join(directory, "saved")
-	testnet.Must(0, os.WriteFile(inputPath, []byte(text), 0o600))
-	// The filters read windows-1252, convert dates and amounts, and write UTF-8.
-	testnet.Must(exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.Join(directory, "profile"), "--headless",
-		"--infilter=CSV:44,34,1,1,,1033,false,true", "--convert-to", "csv:Text - txt - csv (StarCalc):44,34,76", "--outdir", outputDirectory, inputPath).Output())
-	lines := slices.Collect(strings.Lines(string(testnet.Must(os.ReadFile(filepath.Join(outputDirectory, "rows.csv"))))))
-	refusedCount := 0
-	for _, line := range lines[1:] {
-		if !p.payFile([]byte(lines[0]+line), "", 1, false) {
-			refusedCount++
-		}
-	}
-	if refusedCount < len(ids)/2 {
-		t.Errorf("%d rows are refused, expected LibreOffice to rewrite most IDs: %q", refusedCount, lines)
+	const seedCount, testedSuffixBytes = 12, 128
+	for seed := range seedCount * *paySeedFactor {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			p := newPaymentProperty(t, seed)
+			whole := p.exportFile(p.generatePayments(101, 1, true)[:2], false)
+			// A workbook is read from its end, and a message to its end, so a shorter prefix fails as one of these does.
+			for length := max(0, len(whole.content)-testedSuffixBytes); length < len(whole.content); length++ {
+				_ = p.payFile(propertyFile{content: whole.content[:length]}) // Most prefixes are refused.
+			}
+			if err := p.payFile(whole); err != nil {
+				t.Errorf("the whole file: %v", err)
+			}
+		})
 	}
 }

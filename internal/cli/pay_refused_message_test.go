@@ -17,18 +17,15 @@ func TestMessageThatALaterCheckRefusesIsAnswered(t *testing.T) {
 		thresholdKey = (&types.ThresholdKey{Threshold: 1, Holders: holders}).PublicKey()
 	}
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
-		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Members[1].OwnerKey = "EUR", thresholdKey
 	})
 	f.network.FinalizeBlockAfter(time.Hour, nil)
 	f.network.StartFinalizing()
-	for id, cause := range map[string]string{"invoice-1": "could never read", "Mu\u0308ller-1": "NFC"} {
-		path := f.writeFile(testPayment{endToEndID: id}.formatPain001())
-		f.requireOutput(ExitFailure, "pay --dry-run "+path+f.formatOwnerFlags(), cause)
-		f.requireOutput(ExitFailure, "pay "+path+f.formatOwnerFlags(), cause)
-		if report, err := os.ReadFile(path + ".results.xml"); !strings.Contains(string(report), "<GrpSts>PDNG</GrpSts>") {
-			t.Errorf("the answer to ID %q is %q with the error %v, expected the status PDNG", id, report, err)
-		}
+	path := f.writeFile(testPayment{endToEndID: "invoice-1"}.formatPain001())
+	f.requireOutput(ExitFailure, "pay --dry-run "+path+f.formatOwnerFlags(), "could never read")
+	f.requireOutput(ExitFailure, "pay "+path+f.formatOwnerFlags(), "could never read")
+	if report, err := os.ReadFile(path + ".results.xml"); !strings.Contains(string(report), "<GrpSts>PDNG</GrpSts>") {
+		t.Errorf("the answer is %q with the error %v, expected the status PDNG", report, err)
 	}
 	f.requirePaidAmount(0)
 }

@@ -11,8 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/iso20022"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment/run"
 )
 
 // previousSuffix ends the name of an earlier run's results, until this run has written its own.
@@ -20,7 +21,7 @@ const previousSuffix = ".previous"
 
 // selectResultsFile returns the file at --results, or by default beside the payment file.
 func (f *payFlags) selectResultsFile(isMessage bool) outputFile {
-	suffix, marker := ".results.csv", strings.Join(resultColumns, ",")
+	suffix, marker := ".results.csv", strings.Join(run.ResultColumns, ",")
 	if isMessage {
 		suffix, marker = ".results.xml", iso20022.StatusReportMarker
 	}
@@ -60,7 +61,7 @@ func inspectPaymentFile(path string) (isTable bool, messageComment string) {
 	}
 	defer file.Close()
 	digest := sha256.New()
-	if !payfile.IsMessage(io.TeeReader(file, digest)) {
+	if !payment.IsMessage(io.TeeReader(file, digest)) {
 		return true, ""
 	}
 	if _, err := io.Copy(digest, file); err != nil {
@@ -99,30 +100,27 @@ func (f outputFile) locatePrevious() outputFile {
 // hasMarker reports whether f is a regular file of its kind.
 func (f outputFile) hasMarker() bool {
 	info, err := os.Stat(f.path)
-	return err == nil && info.Mode().IsRegular() && info.Size() > 0 && f.checkReplaceable() == nil
+	return err == nil && info.Mode().IsRegular() && info.Size() > 0 && f.findStream() == nil && f.checkReplaceable() == nil
 }
 
-// moveToPrevious does nothing unless f is a file of its kind. It keeps a symbolic link, and empties its target.
-func (f outputFile) moveToPrevious() error {
+// moveToPrevious does nothing unless f is a file of its kind. It empties a file that it cannot remove, or that a
+// symbolic link names. It keeps no copy if the path of that cannot be written, since a run reproduces its results.
+func (f outputFile) moveToPrevious() (err error) {
 	if !f.hasMarker() {
 		return nil
 	}
-	previous := f.locatePrevious()
-	if err := previous.checkWritable(); err != nil {
-		return err
+	if previous := f.locatePrevious(); previous.checkWritable() == nil {
+		err = previous.write(func(output io.Writer) error {
+			source, err := os.Open(f.path)
+			if err != nil {
+				return err
+			}
+			_, err = io.Copy(output, source)
+			return errors.Join(err, source.Close())
+		})
 	}
-	err := previous.write(func(output io.Writer) error {
-		source, err := os.Open(f.path)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(output, source)
-		return errors.Join(err, source.Close())
-	})
-	if _, linkErr := os.Readlink(f.path); err == nil && linkErr == nil {
+	if _, linkErr := os.Readlink(f.path); err == nil && (linkErr == nil || os.Remove(f.path) != nil) {
 		err = os.Truncate(f.path, 0)
-	} else if err == nil {
-		err = os.Remove(f.path)
 	}
 	if errors.Is(err, os.ErrNotExist) {
 		return nil // A concurrent run has moved it.
@@ -132,7 +130,13 @@ func (f outputFile) moveToPrevious() error {
 
 // writeResultsFile replaces the results of earlier runs.
 func (r *paymentRun) writeResultsFile() error {
-	if err := r.results.write(r.writeResults); err != nil {
+	if err := r.results.write(func(output io.Writer) error {
+		if err := r.WriteResults(output); err != nil || r.Message == nil {
+			return err
+		}
+		_, err := io.WriteString(output, r.inputComment)
+		return err
+	}); err != nil {
 		return err
 	}
 	if previous := r.results.locatePrevious(); previous.hasMarker() {

@@ -1,17 +1,20 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"marlowe.example/marrow/client"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -20,261 +23,126 @@ const (
 	payProgressInterval  = time.Second
 )
 
-// paymentRun is one run over a valid payment file. It keeps no state between
-// runs: the ledger's outcomes for the rows' IDs say what is left to pay.
+// paymentRun is one run of "marrow pay".
 type paymentRun struct {
-	*payfile.File
+	run.Run
 	app        *app
 	connection *connection
-	member     string
 	key        *types.PrivateKey
 	results    outputFile
 	// inputComment ends a status report, and identifies the answered file.
 	inputComment string
-	isDryRun     bool
-	paidDetails  *paidDetails
-	leases       *leaseClient
-	// checkTime is the time of a block that the latest check for payments under other IDs has included. It is zero if no row needed one.
-	checkTime time.Time
-	// outcomes has one element per transfer.
-	outcomes []client.Outcome
-	// remaining are the transfers that had no outcome at the start, and remainingIndexes their indexes.
-	remaining        []types.Transfer
-	remainingIndexes []int
-	// isDeferred has the indexes of the remaining rows whose prerequisite ID has no receipt yet.
-	isDeferred map[int]bool
-	// isRefused is set if every sent row is final, and a later pass has refused the others.
-	isRefused bool
-	// lacksOnlyLease is set if the rows have passed every check, and the write of their lease has failed.
-	lacksOnlyLease bool
 }
 
-// newPaymentRun returns a run of file for member. key is nil if the transfers are already signed.
-func (a *app) newPaymentRun(c *connection, file *payfile.File, member string, key *types.PrivateKey) *paymentRun {
-	return &paymentRun{
-		File: file, app: a, connection: c, member: member, key: key,
-		paidDetails: newPaidDetails(c, member), leases: &leaseClient{app: a, connection: c, member: member, key: key},
-	}
-}
-
-// selectRemaining finds the rows that no earlier run has paid.
-func (r *paymentRun) selectRemaining(ctx context.Context) error {
-	r.outcomes, r.isDeferred = make([]client.Outcome, len(r.Transfers)), map[int]bool{}
-	if err := r.skipInheritedIDs(ctx); err != nil {
-		return err
-	}
-	if err := r.lookUpOutcomes(ctx, r.listUnpaidIndexes()); err != nil {
-		return err
-	}
-	displacedIndexes := r.listDisplacedIndexes()
-	for _, index := range displacedIndexes {
-		r.SwitchID(index)
-	}
-	if err := r.lookUpOutcomes(ctx, displacedIndexes); err != nil {
-		return err
-	}
-	if err := r.waitForOtherRuns(ctx); err != nil {
-		return err
-	}
-	if err := r.checkAliases(ctx); err != nil {
-		// The IDs of a message's payments depend on the receipts, so a new one can remove the cause.
-		if r.Message != nil && getExitCode(err) == ExitFailure && r.hasNewReceipt(ctx) {
-			return r.selectRemaining(ctx)
-		}
-		return err
-	}
-	if r.remainingIndexes = r.listUnpaidIndexes(); len(r.isDeferred) > 0 {
-		r.assignUnusedPrerequisiteIDs()
-	}
-	if r.remaining = r.Transfers; len(r.remainingIndexes) < len(r.Transfers) {
-		r.remaining = make([]types.Transfer, len(r.remainingIndexes))
-		for position, index := range r.remainingIndexes {
-			r.remaining[position] = r.Transfers[index]
-		}
-	}
-	return nil
-}
-
-// hasNewReceipt reports whether the ID of a row that was unpaid has a receipt now.
-func (r *paymentRun) hasNewReceipt(ctx context.Context) bool {
-	indexes := r.listUnpaidIndexes()
-	return r.lookUpOutcomes(ctx, indexes) == nil && len(r.listUnpaidIndexes()) < len(indexes)
-}
-
-func (r *paymentRun) listUnpaidIndexes() (indexes []int) {
-	for index := range r.outcomes {
-		if !r.outcomes[index].HasReceipt() {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-func (r *paymentRun) listAllIndexes() []int {
-	indexes := make([]int, len(r.Transfers))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	return indexes
-}
-
-// listDisplacedIndexes returns the rows that have a fallback ID, and whose ID is used for other content.
-func (r *paymentRun) listDisplacedIndexes() (indexes []int) {
-	for index := range r.outcomes {
-		if problem := r.outcomes[index].Error; problem != nil && problem.Code == client.CodeIDConflict &&
-			r.HasFallbackID(index) {
-			indexes = append(indexes, index)
-		}
-	}
-	return indexes
-}
-
-// assignUnusedPrerequisiteIDs gives a deferred row its prerequisite ID if no earlier remaining row has that ID.
-func (r *paymentRun) assignUnusedPrerequisiteIDs() {
-	isAssigned := map[string]bool{}
-	for _, index := range r.remainingIndexes {
-		if r.isDeferred[index] && !isAssigned[r.GetPrerequisiteID(index)] {
-			r.SwitchID(index)
-			delete(r.isDeferred, index)
-		}
-		isAssigned[r.Transfers[index].ID] = true
-	}
-}
-
-// lookUpIDs calls visit, concurrently, with the verified status of each of the paying member's ids.
-func (r *paymentRun) lookUpIDs(ctx context.Context, ids []string, visit func(index int, lookup *client.Lookup) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLookups)
+// newRun returns a run of file for member, whose lookups restart the timeout and print their progress.
+func (a *app) newRun(c *connection, member string, file *payment.File) run.Run {
 	progress := newThrottle(payProgressInterval)
-	for start := 0; start < len(ids); start += client.MaxIDsPerLookup {
-		group.Go(func() error {
-			query := client.LookupRequest{Member: r.member, IDs: ids[start:min(start+client.MaxIDsPerLookup, len(ids))]}
-			lookups, err := r.connection.LookupOutcomes(ctx, query)
-			for offset := 0; offset < len(lookups) && err == nil; offset++ {
-				err = visit(start+offset, &lookups[offset])
-			}
-			r.connection.resetTimeout()
-			return err
-		})
-		progress.Do(func() { r.app.printNote("Checking for earlier payments: %d of %d IDs", start, len(ids)) })
+	onLookup := func(finishedCount, totalCount int) {
+		c.resetTimeout()
+		progress.Do(func() { a.printNote("Checking for earlier payments: %d of %d rows", finishedCount, totalCount) })
 	}
-	return group.Wait()
+	return run.Run{File: file, Config: run.Config{Client: c.Client, Genesis: c.config.Genesis, Member: member, OnLookup: onLookup}}
 }
 
-// lookUpOutcomes records the verified outcomes of earlier runs, so that those rows are not signed again.
-func (r *paymentRun) lookUpOutcomes(ctx context.Context, indexes []int) error {
-	ids := make([]string, len(indexes))
-	for position, index := range indexes {
-		ids[position] = r.Transfers[index].ID
-	}
-	return r.lookUpIDs(ctx, ids, func(position int, lookup *client.Lookup) error {
-		index := indexes[position]
-		r.outcomes[index] = client.Outcome{Status: types.StatusUnknown}
-		if receipt := lookup.Receipt; receipt != nil {
-			if r.outcomes[index] = newReceiptOutcome(receipt); r.key == nil { // Only "tx submit" prints receipts, and it has few rows.
-				r.outcomes[index].Proof = receiptProof{receipt}
-			}
-			paidDetails, err := r.readPaidDetails(ctx, index, receipt)
-			if err != nil {
-				return err
-			}
-			if err = r.MatchReceipt(index, receipt, paidDetails); err != nil {
-				r.outcomes[index].Error = newConflictProblem(receipt, err)
-			}
-			if errors.Is(err, payfile.ErrUnconfirmed) { // A node would answer the submission with this receipt.
-				return r.outcomes[index].Error
-			}
-		}
-		return nil
-	})
-}
-
-// checkRows finds the rows that a node would refuse.
+// checkRows finds the rows that refuse the whole file: one with an unknown account, and any refused row of a table.
+// A conflict can show that the rows were numbered again, so that a new ID belongs to a paid row.
 func (r *paymentRun) checkRows(members []client.Member) error {
 	counts, problems := countAccounts(members), r.NewRowErrors()
 	for index, transfer := range r.Transfers {
-		if problem := cmp.Or(counts.findUnknownAccount(transfer.From, transfer.To), r.outcomes[index].Error); problem != nil {
+		if problem := counts.findUnknownAccount(transfer.From, transfer.To); problem != nil {
 			problems.Add(r.RowNumbers[index], problem)
+		} else if r.IsTable() {
+			problems.Add(r.RowNumbers[index], r.Results[index].Cause)
 		}
 	}
 	return problems.Err()
 }
 
-// sendRemaining sends the remaining rows. Those that need their fallback ID follow in a second pass,
-// and those that the lease leaves no time for in further ones.
-func (r *paymentRun) sendRemaining(ctx context.Context) error {
-	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.", len(r.Transfers),
-		len(r.Transfers)-len(r.remaining), len(r.remaining), r.formatSum(payfile.SumAmounts(r.remaining)))
-	pass, hasSecondPass, stalledPassCount := r, false, 0
-	for err := r.sendUndeferred(ctx); ; {
-		switch {
-		case errors.Is(err, client.ErrMaxExpiry):
-			if len(pass.listUnpaidIndexes()) == len(pass.remaining) {
-				stalledPassCount++
-			}
-			if stalledPassCount == maxCheckAttempts {
-				return fmt.Errorf("%d leases have expired unused: check this machine's clock: %w", maxCheckAttempts, err)
-			}
-		case err == nil && !hasSecondPass && len(pass.isDeferred)+len(pass.listDisplacedIndexes()) > 0:
-			hasSecondPass = true
-		case err == nil && len(pass.isDeferred) > 0:
-			return fmt.Errorf("%d payments wait for the outcome of another with the same EndToEndId", len(pass.isDeferred))
-		default:
-			return err
-		}
-		pass, err = r.sendNextPass(ctx)
+// encryptRemaining adds their details to the unpaid payments of a message.
+func (r *paymentRun) encryptRemaining(ctx context.Context) error {
+	if r.Message == nil || len(r.RemainingIndexes) == 0 {
+		return nil
 	}
-}
-
-// sendNextPass selects and sends the remaining rows again, and adds their outcomes to those of r.
-func (r *paymentRun) sendNextPass(ctx context.Context) (*paymentRun, error) {
-	next := *r
-	_, err := next.selectUnderLease(ctx, func() error { return nil })
-	if err == nil {
-		err = next.encryptRemaining(ctx)
-	}
+	readers, err := r.connection.fetchReaders(ctx)
 	if err != nil {
-		r.unblockOtherRuns(ctx)
-		r.isRefused = ctx.Err() == nil && getExitCode(r.app.markUnknownOutcome(err)) == ExitFailure
-		return &next, err
+		return err
 	}
-	err = next.sendUndeferred(ctx)
-	for index := range r.outcomes {
-		if first := &r.outcomes[index]; first.Error != nil || !first.HasReceipt() {
-			*first = next.outcomes[index]
-		}
-	}
-	return &next, err
+	r.connection.timer.Stop()
+	defer r.connection.resetTimeout()
+	return readers.EncryptDetails(r.File, r.RemainingIndexes)
 }
 
-func (r *paymentRun) sendUndeferred(ctx context.Context) error {
-	transfers, indexes := r.remaining, r.remainingIndexes
-	if len(r.isDeferred) > 0 {
-		transfers, indexes = nil, nil
-		for position, index := range r.remainingIndexes {
-			if !r.isDeferred[index] {
-				transfers, indexes = append(transfers, r.remaining[position]), append(indexes, index)
-			}
-		}
+// hasThresholdPayee reports whether encryptRemaining can refuse a payment.
+func (r *paymentRun) hasThresholdPayee(members []client.Member) bool {
+	isPayee := map[string]bool{}
+	for _, index := range r.RemainingIndexes {
+		isPayee[r.Transfers[index].To.Member] = true
 	}
-	rowCount, repeatedCount := len(r.Transfers), len(r.Transfers)-len(r.remaining)
+	return slices.ContainsFunc(members, func(member client.Member) bool {
+		return isPayee[member.Name] && !ed25519.HasPrimeOrder(member.OwnerKey)
+	})
+}
+
+func (r *paymentRun) sendRemaining(ctx context.Context) error {
+	rowCount, remainingCount := len(r.Transfers), len(r.RemainingIndexes)
+	r.app.printNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.",
+		rowCount, r.SummarizeResults().RepeatedCount, remainingCount, r.formatSum(table.SumAmounts(r.ListRemaining())))
 	progress := rate.Sometimes{Interval: payProgressInterval}
-	outcomes, err := r.connection.PayUntil(ctx, r.key, transfers, r.leases.getMaxExpiry(), func(finishedCount int) {
+	return r.SendRemaining(ctx, r.key, func(finishedCount int) {
 		r.connection.resetTimeout()
-		printProgress := func() { r.app.printNote("%d of %d rows are final", repeatedCount+finishedCount, rowCount) }
-		if finishedCount == len(transfers) {
+		printProgress := func() { r.app.printNote("%d of %d rows are final", rowCount-remainingCount+finishedCount, rowCount) }
+		if finishedCount == remainingCount {
 			printProgress()
 		} else {
 			progress.Do(printProgress)
 		}
 	})
-	err = cmp.Or(r.confirmOutcomes(ctx, indexes, outcomes), err)
-	for position, outcome := range outcomes {
-		r.outcomes[indexes[position]] = outcome
+}
+
+func (r *paymentRun) formatSum(sum *table.Sum) string { return sum.FormatAmount(r.Genesis.Decimals) }
+
+// answerRefusal writes the status of a message that is refused as a whole.
+func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
+	result, err := r.BuildGroupResult(ctx, cause)
+	if err != nil {
+		return fmt.Errorf("no rejection was written to %s: %w", r.results.path, err)
 	}
-	if areAllFinal(outcomes) || errors.Is(err, client.ErrMaxExpiry) {
-		r.unblockOtherRuns(ctx)
+	return r.results.write(func(output io.Writer) error { return r.Message.WriteGroupStatus(output, result) })
+}
+
+// paymentSummary is the JSON output of "marrow pay".
+type paymentSummary struct {
+	run.Summary
+	ResultsFile   string `json:"results_file"`
+	GenesisSource string `json:"genesis_source"`
+}
+
+// reportResults writes what is known about each row, also after sendErr.
+func (r *paymentRun) reportResults(sendErr error) error {
+	summary, path := r.SummarizeResults(), r.results.path
+	outputErr := errors.Join(r.writeResultsFile(), r.app.printResult(paymentSummary{summary, path, r.app.getGenesisSource()}, func() {
+		settled := fmt.Sprintf("%d of %d rows, in total %s", summary.SettledCount, summary.RowCount, summary.SettledAmount)
+		r.app.printTable(
+			row{"Settled:", settled + "; receipts verified"},
+			row{"Rejected:", summary.RejectedCount}, row{"Conflicts and duplicates:", summary.ConflictCount},
+			row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
+			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", path})
+	}))
+	causes := r.ListCauses()
+	switch err := errors.Join(sendErr, outputErr); {
+	case err != nil:
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
+	case summary.UnknownCount > 0:
+		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
+	case summary.ExpiredCount > 0:
+		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', "+
+			"and run the same file again", summary.ExpiredCount)
+	case summary.ConflictCount > 0:
+		return fmt.Errorf("%d of %d rows are refused in %s; another run may have paid them: check each with "+
+			"'marrow receipt' before you change its id:\n%s", summary.ConflictCount, summary.RowCount, path, causes)
+	case summary.RejectedCount > 0:
+		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each",
+			summary.RejectedCount, summary.RowCount, path)
 	}
-	r.leases.held = nil // A lease with a transfer in flight must expire.
-	return err
+	return nil
 }

@@ -9,36 +9,10 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client/details"
-	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
-
-// The node's clock is a slot after its last block. It gets the block of that slot, which has paid the row,
-// when the command has waited for it or has sent a transaction.
-func TestAliasesAreCheckedAtACurrentBlock(t *testing.T) {
-	t.Parallel()
-	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}})
-	now := network.Genesis.SlotEnd(2)
-	f := &reportingFixture{t, network, network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
-		config.Now = func() time.Time { return now }
-	}})}
-	network.FinalizeBlock()
-	var statusCount atomic.Int32
-	var hasReconnected atomic.Bool
-	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-		const statusCountWhileWaiting = 6
-		isWaiting := r.URL.Path == "/v1/status" && statusCount.Add(1) == statusCountWhileWaiting
-		if (isWaiting || r.URL.Path == "/v1/transactions") && !hasReconnected.Swap(true) {
-			network.FinalizeBlock(network.SignWithLifetime(time.Minute, apitest.NewTransfer("000123", 900_00)))
-			network.StartFinalizing()
-		}
-		node.ServeHTTP(w, r)
-	})
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(formatRow("123", ""))+" --key "+f.writeKey(network.MemberKeys[0]), `"000123"`)
-	f.requirePaidAmount(900_00)
-}
 
 // replacePayeeKey changes the owner key of member 1, in a block that is later than the clock.
 func (f *reportingFixture) replacePayeeKey() {

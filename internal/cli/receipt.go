@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
@@ -35,7 +36,8 @@ func (a *app) newReceiptCommand() *cobra.Command {
 				return a.reportReceipt(ctx, c, lookup.Receipt, receiptPath, lookup.Receipt)
 			}
 			if err = checkIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
-				err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, or submit it again with the same ID", id, member))
+				err = WithExitCode(ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, "+
+					"or repeat the command that has sent it. A payment of a pacs.008 message has its UETR, if any, as its ID", id, member))
 			}
 			return errors.Join(err, a.printResult(lookup, func() { a.printLine("%s: %s at %s", id, lookup.Status, formatBlock(lookup.AtBlock)) }))
 		})
@@ -50,7 +52,7 @@ func (a *app) printDisputedLookup(lookup *client.Lookup) error {
 		a.printLine("%s: %s. On this node's branch it is %s.", lookup.ID, disputedLabel, lookup.Status)
 		if lookup.Receipt != nil {
 			at := client.AtBlock{Height: lookup.Receipt.Height, BlockTime: lookup.Receipt.BlockTime, IsDisputed: true}
-			a.printLine("At %s: %s", formatBlock(at), describeContent(lookup.Receipt))
+			a.printLine("At %s: %s", formatBlock(at), run.DescribeContent(lookup.Receipt))
 		}
 	})
 }
@@ -104,21 +106,13 @@ func (a *app) printReceipt(receipt *types.Receipt) {
 	if receipt.Reason != "" {
 		status += " (" + receipt.Reason + ")"
 	}
-	a.printLine("%s at %s: %s", status, formatBlock(client.AtBlock{Height: receipt.Height, BlockTime: receipt.BlockTime}), describeContent(receipt))
+	a.printLine("%s at %s: %s", status, formatBlock(client.AtBlock{Height: receipt.Height, BlockTime: receipt.BlockTime}), run.DescribeContent(receipt))
+	if receipt.SecondaryID != "" {
+		a.printLine("%q is a secondary ID of the payment %q", receipt.SecondaryID, receipt.ID)
+	}
 	if receipt.Key != (types.PublicKey{}) {
 		a.printLine("Signed with key %v", receipt.Key)
 	}
-}
-
-func describeContent(receipt *types.Receipt) string {
-	if receipt.Operation != nil {
-		return fmt.Sprintf("%s by %s", receipt.Operation.Kind, receipt.Member)
-	}
-	description := fmt.Sprintf("%s from %v to %v", receipt.Amount, receipt.From, receipt.To)
-	if receipt.Memo != "" {
-		description += fmt.Sprintf(", memo %q", receipt.Memo)
-	}
-	return description
 }
 
 func describeReason(reason string) string {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
@@ -109,21 +109,6 @@ func (a *app) confirmAccounts(ctx context.Context, c *connection, list *client.M
 	return members, err
 }
 
-// confirmSignedAliases is selectUnderLease with confirmRefusal for an unknown member. Its other refusals have a current block.
-func (a *app) confirmSignedAliases(ctx context.Context, run *paymentRun, document *transactionDocument) (err error) {
-	c := run.connection
-	checkTransfers := func() error {
-		return a.confirmRefusal(ctx, c, func() error { return c.checkSignedTransfers(ctx, document) })
-	}
-	refusal := a.confirmRefusal(ctx, c, func() error {
-		if err = cmp.Or(run.selectUnderLease(ctx, checkTransfers)); client.GetCode(err) == client.CodeUnknownMember {
-			return err
-		}
-		return nil
-	})
-	return cmp.Or(refusal, err)
-}
-
 // findFormerMember returns the member for which key signed id before its removal. Only the receipt still
 // links the key to its member. It returns refusal only if no member has used id.
 func (c *connection) findFormerMember(
@@ -143,7 +128,7 @@ func (c *connection) findFormerMember(
 			case err != nil:
 			case signingKey == key:
 				found.Store(&members[index])
-			case isIDUsed(&lookups[0]):
+			case lookups[0].Receipt != nil || lookups[0].Status == types.StatusPending:
 				idOwner.Store(&members[index])
 			}
 			return err
@@ -166,7 +151,7 @@ func (c *connection) readSigningKeyOfReceipt(ctx context.Context, receipt *types
 	if receipt.Key != key {
 		return receipt.Key, nil
 	}
-	block, err := c.readVerifiedBlock(ctx, receipt.Finality.ProvenHeader())
+	block, err := run.ReadVerifiedBlock(ctx, c.Client, receipt.Finality.ProvenHeader())
 	if err != nil {
 		return key, ignorePruned(err)
 	}

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
-	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -25,7 +25,7 @@ func (a *app) newReturnCommand() *cobra.Command {
 	s.deriveID = func(ctx context.Context, c *connection, payee string) (_ string, err error) {
 		getOutcome := func(member, id string) (*client.Lookup, error) {
 			lookup, err := c.GetOutcome(ctx, member, id)
-			if isInheritedProblem(err) {
+			if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.IsInherited {
 				return a.findInheritedRejection(c.config.Genesis, member, id, err)
 			}
 			return lookup, err
@@ -79,7 +79,7 @@ func (a *app) findInheritedRejection(genesis *types.Genesis, member, id string, 
 		return nil, refusal
 	}
 	defer inherited.Close()
-	indexes, err := inherited.FindUsed([]types.IDDigest{payfile.NewRejectedReturnDigest(member, id)})
+	indexes, err := inherited.FindUsed([]types.IDDigest{successor.NewRejectedReturnDigest(member, id)})
 	if err != nil || len(indexes) == 0 {
 		return nil, errors.Join(refusal, err)
 	}
@@ -165,7 +165,7 @@ func (r receiptFiles) getOutcome(member, id string) (*client.Lookup, error) {
 	lookup := new(client.Lookup)
 	lookup.Status = types.StatusUnknown
 	for _, receipt := range r {
-		if receipt.Member == member && receipt.ID == id {
+		if receipt.Member == member && (receipt.ID == id || receipt.GetProvenID() == id) {
 			lookup.Status, lookup.Receipt = receipt.Status, receipt
 		}
 	}

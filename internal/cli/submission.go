@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,8 +30,8 @@ type submission struct {
 	findIDOwner func(ctx context.Context, c *connection) (string, error)
 	// signingKey is set before build is called. It is nil for a threshold key.
 	signingKey *types.PrivateKey
-	// aliases are set by build, for the document of an offline signature. They are nil without a payment file.
-	aliases payfile.AliasesByID
+	// legacyPayments are set by build, for the document of an offline signature.
+	legacyPayments payment.LegacyPayments
 }
 
 func (s *submission) addSigningFlags(command *cobra.Command) {
@@ -202,14 +201,7 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 		return nil, err
 	}
 	if receipt == nil {
-		leases := &leaseClient{app: a, connection: c, member: member.Name, key: key}
-		defer leases.releaseLease(ctx, false)
-		if s.needsLease(c.config.Genesis, transaction) {
-			if err := leases.announceTransfers(ctx, buildTransactionScope(transaction.Transfers, nil)); err != nil {
-				return nil, err
-			}
-		}
-		return c.executeItem(ctx, leases, transaction, result)
+		return c.executeItem(ctx, key, transaction, result)
 	}
 	if err := s.checkRepeat(ctx, c, receipt, transaction, member); err != nil {
 		return nil, err
@@ -219,22 +211,10 @@ func (a *app) settleItem(ctx context.Context, c *connection, s *submission, key 
 	return receipt, nil
 }
 
-// needsLease reports whether a later run must be able to wait for transaction. No file has a random ID
-// as a reference, so only a repayment, or a payment with the tag in its memo, can repeat such a transfer.
-func (s *submission) needsLease(genesis *types.Genesis, transaction *types.Transaction) bool {
-	return len(transaction.Transfers) > 0 &&
-		(s.id != "" || s.aliases != nil || genesis.Predecessor != nil || payfile.IsTag(transaction.Transfers[0].Memo))
-}
-
-func (c *connection) executeItem(ctx context.Context, leases *leaseClient, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
-	outcomes, err := c.ExecuteUntil(ctx, leases.key, transaction, leases.getMaxExpiry())
-	switch {
-	case errors.Is(err, client.ErrMaxExpiry):
-		return nil, WithExitCode(ExitUnknownOutcome, err)
-	case outcomes == nil:
+func (c *connection) executeItem(ctx context.Context, key *types.PrivateKey, transaction *types.Transaction, result *itemResult) (*types.Receipt, error) {
+	outcomes, err := c.Execute(ctx, key, transaction)
+	if outcomes == nil {
 		return nil, err
-	case !areAllFinal(outcomes):
-		leases.held = nil // A lease with a transfer in flight must expire.
 	}
 	result.Status = outcomes[0].Status
 	return outcomes[0].Receipt(), cmp.Or(WithExitCode(ExitUnknownOutcome, err), checkIncluded(&outcomes[0]))

@@ -9,14 +9,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/node/home"
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/types"
 )
 
 // printApprovalRequest prints the document that the holders of a threshold key pass on.
-func (a *app) printApprovalRequest(
-	genesis *types.Genesis, transaction *types.Transaction, aliases payfile.AliasesByID, leases *leaseSignatures,
-) error {
+func (a *app) printApprovalRequest(genesis *types.Genesis, transaction *types.Transaction, legacyPayments payment.LegacyPayments) error {
 	encoded, err := transaction.Encode()
 	if err != nil {
 		return err
@@ -25,7 +23,7 @@ func (a *app) printApprovalRequest(
 	if err != nil {
 		return err
 	}
-	document.Aliases, document.Lease = aliases, leases
+	document.LegacyPayments = legacyPayments
 	approvals, nextStep := transaction.Approvals, "Each holder adds one with 'marrow tx approve FILE --key FILE'"
 	if len(approvals.Signatures) >= int(approvals.Threshold) {
 		nextStep = "Submit it with 'marrow tx submit FILE'"
@@ -58,11 +56,7 @@ func (a *app) newApproveCommand() *cobra.Command {
 		if err := transaction.Approve(genesis.Hash(), key); err != nil {
 			return err
 		}
-		leases := mergeLeaseSignatures(documents)
-		if err := leases.signLeases(genesis.Hash(), key, transaction); err != nil {
-			return err
-		}
-		return a.printApprovalRequest(genesis, transaction, documents[0].Aliases, leases)
+		return a.printApprovalRequest(genesis, transaction, documents[0].LegacyPayments)
 	})
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the holder's own key")
 	requireFlags(command, "key")

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	payfile "marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -25,19 +25,18 @@ type transactionDocument struct {
 	Operation *types.Operation `json:"operation,omitzero"`
 	Approvals *types.Approvals `json:"approvals,omitzero"`
 	Signed    []byte           `json:"signed"`
-	// Aliases are not signed. They can only make "tx submit" refuse the transaction.
-	Aliases payfile.AliasesByID `json:"aliases,omitempty"`
-	// Lease can only make "tx submit" write a lease and its release.
-	Lease *leaseSignatures `json:"lease,omitzero"`
+	// LegacyPayments are not signed. They can only make "tx submit" withhold the transaction.
+	LegacyPayments payment.LegacyPayments `json:"legacy_payments,omitempty"`
 }
 
 // transferView is the JSON form of a transfer.
 type transferView struct {
-	ID     string        `json:"id"`
-	From   types.Account `json:"from"`
-	To     types.Account `json:"to"`
-	Amount string        `json:"amount"`
-	Memo   string        `json:"memo,omitzero"`
+	ID           string        `json:"id"`
+	SecondaryIDs []string      `json:"secondary_ids,omitempty"`
+	From         types.Account `json:"from"`
+	To           types.Account `json:"to"`
+	Amount       string        `json:"amount"`
+	Memo         string        `json:"memo,omitzero"`
 	// DetailsBytes is the length of the encrypted details.
 	DetailsBytes int `json:"details_bytes,omitzero"`
 }
@@ -46,8 +45,8 @@ func buildTransferViews(transfers []types.Transfer, decimals uint8) []transferVi
 	views := make([]transferView, len(transfers))
 	for index, transfer := range transfers {
 		views[index] = transferView{
-			transfer.ID, transfer.From, transfer.To, types.FormatAmount(transfer.Amount, decimals), transfer.Memo,
-			len(transfer.Details),
+			transfer.ID, transfer.SecondaryIDs.List(), transfer.From, transfer.To,
+			types.FormatAmount(transfer.Amount, decimals), transfer.Memo, len(transfer.Details),
 		}
 	}
 	return views
@@ -69,7 +68,7 @@ func newTransactionDocument(genesis *types.Genesis, signed []byte) (*transaction
 func parseTransactionDocument(data []byte) (*transactionDocument, error) {
 	document := new(transactionDocument)
 	if err := verify.DecodeStrict(data, document); err != nil {
-		return nil, fmt.Errorf("not an output of 'marrow tx sign': %w", err)
+		return nil, fmt.Errorf("not an output of this release's 'marrow tx sign': %w", err)
 	}
 	return document, nil
 }
@@ -83,7 +82,7 @@ func (d *transactionDocument) checkContent(genesis *types.Genesis) error {
 	if err != nil {
 		return err
 	}
-	expected.Aliases, expected.Lease = d.Aliases, d.Lease
+	expected.LegacyPayments = d.LegacyPayments
 	actualJSON, actualErr := json.Marshal(d)
 	expectedJSON, expectedErr := json.Marshal(expected)
 	if err = errors.Join(actualErr, expectedErr); err == nil && !bytes.Equal(actualJSON, expectedJSON) {

@@ -34,8 +34,8 @@ type Branches struct {
 	exported *ledger.Registry
 	// ownerKeys are the successor's owner keys of the members that have several among the branches.
 	ownerKeys map[string]types.PublicKey
-	// markers are those of the discarded items whose IDs the successor refuses.
-	markers []types.IDDigest
+	// rejectedReturns has the results of NewRejectedReturnDigest that the successor inherits.
+	rejectedReturns []types.IDDigest
 	// repayments are set by WriteRepayments. Each element is a single transfer or an all-or-nothing transaction.
 	repayments [][]repaymentLine
 }
@@ -79,7 +79,7 @@ func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Br
 	if err := b.resolveTransfers(ctx); err != nil {
 		return nil, err
 	}
-	return b, b.visitTransactions(ctx, b.collectMarkers)
+	return b, b.visitTransactions(ctx, b.collectRejectedReturns)
 }
 
 func (b *Branches) isExtended(source *Source) bool {

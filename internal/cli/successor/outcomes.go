@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -25,9 +24,7 @@ type laterOutcome struct {
 	isAuthorized bool
 	// lacksDependency is set if the successor does not get a transfer without which this one must not settle.
 	lacksDependency bool
-	// hasUntaggedSettlement is set if a branch has settled the ID for a payment that no marker can identify.
-	hasUntaggedSettlement bool
-	isWritten             bool
+	isWritten       bool
 }
 
 func (o laterOutcome) isRepayable() bool {
@@ -43,7 +40,8 @@ type laterOutcomes map[types.IDDigest]laterOutcome
 
 func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported bool) {
 	for item := range block.Items() {
-		if item.Outcome == types.OutcomeDuplicate {
+		// A secondary ID follows its transfer: it is exported, repaid or free with it.
+		if item.Outcome == types.OutcomeDuplicate || item.Kind == types.ItemSecondaryID {
 			continue
 		}
 		digest, fullHash, isSettled := item.Digest(), sha256.Sum256(item.Bytes), item.Outcome == types.OutcomeSettled
@@ -55,9 +53,6 @@ func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported
 		}
 		merged.isExported = merged.isExported || isExported
 		merged.isExportedSettlement = merged.isExportedSettlement || (isExported && isSettled)
-		if isSettled && item.Kind == types.ItemTransfer && !payfile.IsUniqueTag(item.Transfer().Memo) {
-			merged.hasUntaggedSettlement = true
-		}
 		o[digest] = merged
 	}
 }
@@ -77,21 +72,19 @@ func (o laterOutcomes) listConflictingIDs() (digests []types.IDDigest) {
 	return digests
 }
 
-// collectMarkers lets 'marrow pay' tell a new payment from the discarded one that has used its EndToEndId,
-// and find the ID under which a payment is repaid. It lets 'marrow return' skip a rejected attempt.
-func (b *Branches) collectMarkers(transaction *laterTransaction) error {
-	for index, item := range transaction.Items() {
-		outcome := transaction.outcomes[index]
-		if merged := b.outcomes[item.Digest()]; merged.isConflicting && merged.settledOn == 0 && item.Kind == types.ItemTransfer {
-			transfer := item.Transfer()
-			if _, isReturn := transfer.ParseReturn(); isReturn {
-				b.markers = append(b.markers, payfile.NewRejectedReturnDigest(transfer.From.Member, transfer.ID))
-			}
-		}
-		if merged := b.outcomes[item.Digest()]; merged.isConflicting && !merged.hasUntaggedSettlement && outcome != types.OutcomeDuplicate {
-			b.markers = append(b.markers, payfile.ListMarkerDigests(&types.BlockItem{RawItem: item, Outcome: outcome})...)
-		} else if merged.isRepayable() && outcome == types.OutcomeSettled && item.Kind == types.ItemTransfer {
-			b.markers = append(b.markers, payfile.ListRepaymentMarkerDigests(item.Transfer())...)
+// NewRejectedReturnDigest returns the marker that a successor inherits with a return that no branch has settled.
+// An inherited ID has no receipt, so only this shows 'marrow return' that it must use the next attempt's ID.
+func NewRejectedReturnDigest(member, id string) types.IDDigest {
+	const markerBytes = 20
+	digest := sha256.Sum256([]byte("rejected return\x00" + id))
+	return types.NewIDDigest(member, fmt.Sprintf("#%x", digest[:markerBytes]))
+}
+
+func (b *Branches) collectRejectedReturns(transaction *laterTransaction) error {
+	for _, transfer := range transaction.DecodeTransfers() {
+		merged := b.outcomes[types.NewIDDigest(transfer.From.Member, transfer.ID)]
+		if _, isReturn := transfer.ParseReturn(); isReturn && merged.isConflicting && merged.settledOn == 0 {
+			b.rejectedReturns = append(b.rejectedReturns, NewRejectedReturnDigest(transfer.From.Member, transfer.ID))
 		}
 	}
 	return nil

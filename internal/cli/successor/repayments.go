@@ -49,10 +49,15 @@ func (b *Branches) listRepayable(ctx context.Context) (map[*branch][][]repayment
 			return nil
 		}
 		var lines []repaymentLine
-		for item := range transaction.scanSettledItems() {
-			if b.outcomes[item.Digest()].isRepayable() {
-				lines = append(lines, b.newRepaymentLine(item.Transfer(), transaction.branch))
+		transfers := transaction.DecodeTransfers()
+		for index, item := range transaction.Items() {
+			if item.Kind != types.ItemTransfer {
+				continue
 			}
+			if transaction.outcomes[index] == types.OutcomeSettled && b.outcomes[item.Digest()].isRepayable() {
+				lines = append(lines, b.newRepaymentLine(transfers[0], transaction.branch))
+			}
+			transfers = transfers[1:]
 		}
 		chunkSize := 1
 		if transaction.IsAtomic {

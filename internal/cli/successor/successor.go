@@ -10,14 +10,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
-	payfile "marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )
@@ -49,7 +47,7 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	for _, founder := range source.Genesis.Validators {
 		e.proofs[founder.Key] = founder.ProofOfPossession
 	}
-	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, append(branches.outcomes.listConflictingIDs(), branches.markers...))
+	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, append(branches.outcomes.listConflictingIDs(), branches.rejectedReturns...))
 	if err == nil {
 		err = branches.excludeOffenders(options, e.state.Registry())
 	}
@@ -115,9 +113,6 @@ func (e *exporter) replayAndWriteIDs(
 		return idsHash, err
 	}
 	defer inherited.Close()
-	if inherited == nil { // Otherwise the marker is inherited too, unless an earlier release has exported the old network's genesis.
-		laterIDs = append(slices.Clip(laterIDs), types.NewIDDigest(types.TreasuryMember, payfile.CompletenessMarker))
-	}
 	blocks := func(yield func(*types.Block, error) bool) {
 		for block, err := range e.source.readBlocks(ctx, 1, height) {
 			// If no home has a later block, the exported one is on no branch that ReadBranches has verified.
@@ -135,7 +130,7 @@ func (e *exporter) replayAndWriteIDs(
 			}
 		}
 	}
-	return usedids.ExportWithMarkers(ctx, vfs.Default, path, blocks, payfile.ListMarkerDigests, inherited, laterIDs...)
+	return usedids.Export(ctx, vfs.Default, path, blocks, inherited, laterIDs...)
 }
 
 // recordBlock collects proofs of possession, which a state of version 1 does not hold.

@@ -2,20 +2,18 @@ package iso20022
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 )
 
-// getBareAccount returns the IBAN, the proxy, or the account number without its bank and qualifiers. It returns "" if p has none.
-func (p *Party) getBareAccount() string {
+// FormatBareAccount returns the IBAN, the proxy, or the account number without its bank and qualifiers, which
+// exporters spell in several ways. For a party without an account, it returns the first identifier of its bank.
+func (p *Party) FormatBareAccount() string {
+	text := cmp.Or(p.IBAN, p.UnqualifiedNumber)
 	if strings.HasPrefix(p.AccountNumber, "PRXY:") {
-		return p.AccountNumber
-	} else if !p.hasAccount() {
-		return ""
+		text = p.AccountNumber
+	} else if banks := slices.Concat(p.Bank, p.Agent); !p.hasAccount() && len(banks) > 0 {
+		text = "@" + strings.TrimSuffix(banks[0], "XXX")
 	}
-	return strings.ToUpper(strings.ReplaceAll(cmp.Or(p.IBAN, p.UnqualifiedNumber), " ", ""))
-}
-
-// GetBareAccounts returns the accounts of the debtor and the creditor without their banks. An omitted account is "".
-func (s *Summary) GetBareAccounts() [2]string {
-	return [2]string{s.debtor.getBareAccount(), s.Creditor.getBareAccount()}
+	return strings.ToUpper(strings.ReplaceAll(text, " ", ""))
 }

@@ -10,10 +10,8 @@ import (
 
 const (
 	// digestKeyPrefix precedes, in fields, the name of each of identifyingElements that has a digest.
-	digestKeyPrefix = "@digest/"
-	// exceedsDetailsSuffix follows such a key if the digest covers a path that is not in detailPaths.
-	exceedsDetailsSuffix = "/@exceeds-details"
-	documentNumberPath   = "RmtInf/Strd/RfrdDocInf/Nb"
+	digestKeyPrefix    = "@digest/"
+	documentNumberPath = "RmtInf/Strd/RfrdDocInf/Nb"
 )
 
 var (
@@ -33,9 +31,6 @@ func (f fields) addIdentifyingText(path, text []byte) {
 	if slices.Contains(identifyingElements, string(ancestor)) && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
 		key := digestKeyPrefix + string(ancestor)
 		f[key] = hashTexts(f[key], string(path), string(text))
-		if !slices.Contains(detailPaths, string(path)) {
-			f[key+exceedsDetailsSuffix] = ""
-		}
 	}
 }
 
@@ -44,9 +39,9 @@ func hashTexts(texts ...string) string {
 	return string(digest[:])
 }
 
-// computeExtraDigest returns Payment.ExtraDigest and Payment.ExceedsDetails.
+// computeExtraDigest returns Payment.ExtraDigest.
 // An account identifies its party, whose address can then change.
-func (f fields) computeExtraDigest(p *Payment) (extraDigest string, exceedsDetails bool) {
+func (f fields) computeExtraDigest(p *Payment) string {
 	var texts []string
 	if number := f[documentNumberPath]; number != "" && number != p.Remittance {
 		texts = append(texts, number)
@@ -60,13 +55,12 @@ func (f fields) computeExtraDigest(p *Payment) (extraDigest string, exceedsDetai
 		hasAccount := (element == debtorPaths.element && p.Debtor.hasAccount()) || (element == creditorPaths.element && p.Creditor.hasAccount())
 		if digest := f[digestKeyPrefix+element]; digest != "" && !hasAccount {
 			texts = append(texts, digest)
-			exceedsDetails = exceedsDetails || f.hasElement(digestKeyPrefix+element+exceedsDetailsSuffix)
 		}
 	}
 	if len(texts) == 0 {
-		return "", false
+		return ""
 	}
-	return hashTexts(texts...), exceedsDetails
+	return hashTexts(texts...)
 }
 
 // hasAccount reports whether p has an IBAN or an account number that is not a placeholder.
@@ -80,50 +74,4 @@ func (f fields) listParties(debtor, creditor *Party) []string {
 
 func (f fields) formatRemittance() string {
 	return cmp.Or(strings.Join(f.listValues("RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd"), " "), f[documentNumberPath])
-}
-
-// Summary is what the details of a transfer show of its payment. Its fields are those of Payment.
-type Summary struct {
-	References
-	// Parties starts with the accounts of the debtor and the creditor.
-	Parties    []string
-	Creditor   Party
-	Remittance string
-	// Texts has every remittance text and reference.
-	Texts []string
-	// Subject has the text of each of subjectPaths, or "".
-	Subject []string
-
-	debtor Party
-}
-
-var (
-	textPaths = []string{"RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Ustrd", documentNumberPath, "RmtInf/Strd/AddtlRmtInf"}
-	// subjectPaths tell two payments between the same accounts apart, if both have the element.
-	subjectPaths = slices.Concat(namePaths, textPaths)
-)
-
-// SummarizeDetails returns nil if plaintext is empty or malformed.
-func SummarizeDetails(plaintext []byte) *Summary {
-	details, err := DecodeDetails(plaintext)
-	if err != nil || len(details) == 0 {
-		return nil
-	}
-	f := fields(details)
-	for path, text := range f {
-		f[path] = strings.ReplaceAll(text, repeatSeparator, " ")
-	}
-	// The details lack the agents, and an error concerns a payment that was never sent.
-	debtor, _ := f.parseParty(&debtorPaths)
-	creditor, _ := f.parseParty(&creditorPaths)
-	subject := make([]string, len(subjectPaths))
-	for index, path := range subjectPaths {
-		subject[index] = f[path]
-	}
-	return &Summary{
-		Subject:    subject,
-		References: References{f["PmtId/InstrId"], f["PmtId/EndToEndId"], f["PmtId/TxId"], f["PmtId/UETR"]},
-		Parties:    f.listParties(&debtor, &creditor), Creditor: creditor, Remittance: f.formatRemittance(),
-		Texts: f.listValues(textPaths...), debtor: debtor,
-	}
 }

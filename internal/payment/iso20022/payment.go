@@ -20,21 +20,30 @@ const (
 
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
-// IsUETR reports whether text has the syntax of a UETR.
-func IsUETR(text string) bool { return uetrPattern.MatchString(text) }
-
-// References are the content of a payment's PmtId. The tags are those of a status report.
+// References are the content of a payment's PmtId. The XML tags are those of a status report.
 type References struct {
-	InstructionID string `xml:"OrgnlInstrId,omitempty"`
-	EndToEndID    string `xml:"OrgnlEndToEndId,omitempty"`
-	TransactionID string `xml:"OrgnlTxId,omitempty"`
-	UETR          string `xml:"OrgnlUETR,omitempty"`
+	InstructionID string `xml:"OrgnlInstrId,omitempty" json:"instr_id,omitzero"`
+	EndToEndID    string `xml:"OrgnlEndToEndId,omitempty" json:"end_to_end_id,omitzero"`
+	TransactionID string `xml:"OrgnlTxId,omitempty" json:"tx_id,omitzero"`
+	UETR          string `xml:"OrgnlUETR,omitempty" json:"uetr,omitzero"`
+}
+
+// RemovePlaceholders returns r with "" for each reference that is NotProvided.
+func (r References) RemovePlaceholders() References {
+	for _, reference := range []*string{&r.InstructionID, &r.EndToEndID, &r.TransactionID, &r.UETR} {
+		if strings.EqualFold(*reference, NotProvided) {
+			*reference = ""
+		}
+	}
+	return r
 }
 
 // Payment is one CdtTrfTxInf element, with what it inherits from its batch or message.
 type Payment struct {
 	References
 	LineNumber int
+	// MessageID is the MsgId, and CreationText the CreDtTm as the message spells it.
+	MessageID, CreationText string
 	// Amount is an xs:decimal.
 	Amount string
 	// Currencies are those of the amount and, if stated, of the accounts and the total.
@@ -50,8 +59,6 @@ type Payment struct {
 	// ExtraDigest covers what identifies the payment besides its References, Parties, Dates and Remittance.
 	// It is empty if nothing else does.
 	ExtraDigest string
-	// ExceedsDetails is set if ExtraDigest covers an element that Details lack.
-	ExceedsDetails bool
 	// CreationTime is that of the message, or zero.
 	CreationTime time.Time
 	// NotBefore is the requested date. A date without a zone is in the local one.
@@ -84,9 +91,10 @@ func newPayment(d definition, parent, own fields) *Payment {
 	p.Debtor, debtorErr = own.parseParty(&debtorPaths)
 	p.Creditor, creditorErr = own.parseParty(&creditorPaths)
 	p.Parties, p.Dates = own.listParties(&p.Debtor, &p.Creditor), own.listValues(datePaths...)
-	p.CreationTime, _ = parseDate(own["CreDtTm"]) // An invalid time is as uninformative as none.
+	p.MessageID, p.CreationText = own["MsgId"], own["CreDtTm"]
+	p.CreationTime, _ = parseDate(p.CreationText) // An invalid time is as uninformative as none.
 	p.Remittance = own.formatRemittance()
-	p.ExtraDigest, p.ExceedsDetails = own.computeExtraDigest(p)
+	p.ExtraDigest = own.computeExtraDigest(p)
 	p.Details = own.encodeDetails()
 	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
 		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())

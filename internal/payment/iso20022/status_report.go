@@ -18,6 +18,7 @@ const (
 	statusPending           = "PDNG"
 	statusPartlyAccepted    = "PART"
 	reasonInsufficientFunds = "AM04"
+	reasonDuplication       = "AM05"
 	reasonNarrative         = "NARR"
 )
 
@@ -25,14 +26,16 @@ const (
 type Result struct {
 	Status types.Status
 	Reason string
+	// IsDuplicate says that another payment or message has used one of the payment's IDs.
+	IsDuplicate bool
 }
 
 // getStatusCode reports an expired payment as pending, because the next run of its file pays it.
 func (r Result) getStatusCode() string {
-	switch r.Status {
-	case types.StatusSettled:
+	switch {
+	case r.Status == types.StatusSettled:
 		return statusSettled
-	case types.StatusRejected:
+	case r.Status == types.StatusRejected || r.IsDuplicate:
 		return statusRejected
 	}
 	return statusPending
@@ -57,15 +60,17 @@ type statusReason struct {
 	Information []string `xml:"AddtlInf"`
 }
 
-func newStatusReason(reason string) *statusReason {
-	if reason == "" {
-		return nil
-	}
+func (r Result) buildReason() *statusReason {
 	code := reasonNarrative
-	if reason == types.OutcomeInsufficientFunds.Reason() {
+	switch {
+	case r.Reason == "":
+		return nil
+	case r.IsDuplicate:
+		code = reasonDuplication
+	case r.Reason == types.OutcomeInsufficientFunds.Reason():
 		code = reasonInsufficientFunds
 	}
-	return &statusReason{Code: code, Information: splitText(reason, maxInformationCharacters)}
+	return &statusReason{Code: code, Information: splitText(r.Reason, maxInformationCharacters)}
 }
 
 type groupStatus struct {
@@ -84,11 +89,11 @@ type paymentStatus struct {
 
 // WriteStatusReport writes the pain.002 or pacs.002 that answers m. results has one element per payment.
 func (m *Message) WriteStatusReport(output io.Writer, results []Result) error {
-	w := m.startReport(output, getGroupStatusCode(results), "")
+	w := m.startReport(output, getGroupStatusCode(results), nil)
 	writePayments := func(start, end int) {
 		for index := start; index < end; index++ {
 			result := results[index]
-			w.writeElement("TxInfAndSts", paymentStatus{m.references[index], result.getStatusCode(), newStatusReason(result.Reason)})
+			w.writeElement("TxInfAndSts", paymentStatus{m.references[index], result.getStatusCode(), result.buildReason()})
 		}
 	}
 	if m.isInterbank {
@@ -106,15 +111,15 @@ func (m *Message) WriteStatusReport(output io.Writer, results []Result) error {
 
 // WriteGroupStatus writes a status report with one result for the whole message.
 func (m *Message) WriteGroupStatus(output io.Writer, result Result) error {
-	return m.startReport(output, result.getStatusCode(), result.Reason).closeDocument()
+	return m.startReport(output, result.getStatusCode(), result.buildReason()).closeDocument()
 }
 
-func (m *Message) startReport(output io.Writer, status, reason string) *documentWriter {
+func (m *Message) startReport(output io.Writer, status string, reason *statusReason) *documentWriter {
 	rootElement := "CstmrPmtStsRpt"
 	if m.isInterbank {
 		rootElement = "FIToFIPmtStsRpt"
 	}
 	w := startDocument(output, m.reportName, rootElement)
-	w.writeElement("OrgnlGrpInfAndSts", groupStatus{formatReference(m.id), m.Name, len(m.references), status, newStatusReason(reason)})
+	w.writeElement("OrgnlGrpInfAndSts", groupStatus{formatReference(m.id), m.Name, len(m.references), status, reason})
 	return w
 }

@@ -5,36 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/xuri/excelize/v2"
-	"golang.org/x/text/encoding/charmap"
 
 	"marlowe.example/marrow/internal/testing/testnet"
 )
-
-// The error for the appended row advises --encoding windows-1252.
-func TestEncodingOptionDoesNotChangeAUTF8ID(t *testing.T) {
-	const paidRows, appendedRow = "id,to,amount,memo\nwage-müller,birch,100.00,\n", "wage-meier,birch,5.00,Gr\xfc\xdfe\n"
-	paidID, options := testnet.Must(readText(paidRows, testOptions)).Transfers[0].ID, testOptions
-	options.Encoding = charmap.Windows1252
-	for _, text := range []string{paidRows, paidRows + appendedRow} {
-		if file, err := readText(text, options); err == nil && file.Transfers[0].ID != paidID {
-			t.Errorf("the paid row has the new ID %q, expected %q or an error", file.Transfers[0].ID, paidID)
-		}
-	}
-}
-
-func TestAccountNumberDoesNotResolveAsAClearingMemberID(t *testing.T) {
-	options := testOptions
-	// 50010517 is the clearing member ID of delta, and also the number of an account at cedar.
-	options.Directory = testnet.Must(ReadDirectory(strings.NewReader(testDirectory + "50010517;delta;\n")))
-	options.Now = time.Date(2027, 1, 8, 0, 0, 0, 0, time.Local)
-	file, err := readText(strings.Replace(testMessage, "123456/2010", "50010517", 1), options)
-	if err == nil && file.Transfers[1].To.Member != "cedar" {
-		t.Errorf("the payment with CdtrAgt CEDRDEFFXXX goes to %v, expected cedar/0 or an error", file.Transfers[1].To)
-	}
-}
 
 func TestFileThatEndsInsideAnAmountIsRefused(t *testing.T) {
 	const text = "id,to,amount\na,birch,1250.00\nb,birch,9800.00\n"

@@ -39,20 +39,20 @@ func (o *Options) parseAmountCell(text string) (uint64, error) {
 	case o.AmountUnit == "" && o.Decimals > 0 && len(text) > 1 && text[0] == '0' && isDigits(text):
 		return 0, fmt.Errorf("amount %.48q has leading zeros, so its decimals may be implied: pass --amount-unit major or minor", text)
 	}
-	return parseAmount(text, o.DecimalSeparator, o.Decimals)
+	return ParseAmount(text, o.DecimalSeparator, o.Decimals)
 }
 
 // isPossibleAmount reports whether text is an amount with a decimal separator that o allows.
 func (o *Options) isPossibleAmount(text string) bool {
 	return slices.ContainsFunc([]string{".", ","}, func(separator string) bool {
-		_, err := parseAmount(text, cmp.Or(o.DecimalSeparator, separator), o.Decimals)
+		_, err := ParseAmount(text, cmp.Or(o.DecimalSeparator, separator), o.Decimals)
 		return err == nil
 	})
 }
 
-// parseAmount converts a number in any common locale to minor units. Unless
+// ParseAmount converts a number in any common locale to minor units. Unless
 // decimalSeparator is given, it refuses text whose value depends on the locale.
-func parseAmount(text, decimalSeparator string, decimals uint8) (uint64, error) {
+func ParseAmount(text, decimalSeparator string, decimals uint8) (uint64, error) {
 	if text == "" {
 		return 0, errors.New("amount is empty")
 	}

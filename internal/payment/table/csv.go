@@ -26,11 +26,8 @@ type row struct {
 	cells []string
 	// err is a problem that matters only if the row is a payment.
 	err error
-	// hasTextID is set if the ID is in a text cell of a sheet.
-	hasTextID bool
 
 	// The other fields describe CSV.
-	untrimmedCells []string
 	text           []byte
 	delimiter      rune
 	isUnterminated bool
@@ -61,7 +58,6 @@ func readCSV(input io.Reader, columnNames []string, visit func(*row) error) erro
 		lineNumber, _ := reader.FieldPos(0)
 		current.number, current.text = lineNumber-embeddedLineCount, data[start:reader.InputOffset()]
 		current.isUnterminated = !bytes.HasSuffix(current.text, []byte("\n"))
-		current.untrimmedCells = append(current.untrimmedCells[:0], current.cells...)
 		for index, cell := range current.cells {
 			embeddedLineCount += strings.Count(cell, "\n")
 			current.cells[index] = trimCell(cell)

@@ -9,13 +9,14 @@ const maxListedRows = 50
 
 // RowErrors collects the errors of a file's rows in bounded memory.
 type RowErrors struct {
-	listed []error
-	count  int
-	isXML  bool
+	// IsMessage says that a row number is the position of a payment in a message.
+	IsMessage bool
+	listed    []error
+	count     int
 }
 
 func (e *RowErrors) formatRow(rowNumber int) string {
-	if e.isXML {
+	if e.IsMessage {
 		return fmt.Sprintf("payment %d", rowNumber)
 	}
 	return fmt.Sprintf("row %d", rowNumber)
@@ -33,11 +34,23 @@ func (e *RowErrors) Add(rowNumber int, err error) {
 
 // Err returns an error with one line per row, or nil if Add has recorded none.
 func (e *RowErrors) Err() error {
-	switch {
-	case e.count == 0:
+	if e.count == 0 {
 		return nil
-	case e.count > maxListedRows:
-		return fmt.Errorf("invalid rows:\n%w\n  and %d more", errors.Join(e.listed...), e.count-maxListedRows)
 	}
-	return fmt.Errorf("invalid rows:\n%w", errors.Join(e.listed...))
+	return fmt.Errorf("invalid rows:\n%w", e.joinLines())
+}
+
+// FormatLines returns the lines of Err without their heading.
+func (e *RowErrors) FormatLines() string {
+	if e.count == 0 {
+		return ""
+	}
+	return e.joinLines().Error()
+}
+
+func (e *RowErrors) joinLines() error {
+	if e.count > maxListedRows {
+		return fmt.Errorf("%w\n  and %d more", errors.Join(e.listed...), e.count-maxListedRows)
+	}
+	return errors.Join(e.listed...)
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"marlowe.example/marrow/internal/payment/identity"
 	"marlowe.example/marrow/types"
 )
 
@@ -53,13 +54,13 @@ func (t *table) addRow(r *row) error {
 	case t.header == nil:
 		t.titles = append(t.titles, row{number: r.number, cells: slices.Clone(r.cells), text: r.text, delimiter: r.delimiter})
 		return nil
-	case len(t.file.rowNumberByID) == MaxRows || t.problems.count >= MaxRows:
+	case len(t.rowNumberByID) == MaxRows || t.problems.count >= MaxRows:
 		return fmt.Errorf("the file has more than %d rows: split it", MaxRows)
 	}
 	transfer, err := t.parseTransfer(r)
 	t.reportUnknownColumns(r)
 	if !t.isWorkbook {
-		err = cmp.Or(t.recordEncodedID(t.getColumn(r.untrimmedCells, columnID)), err, t.checkLastCell(r, transfer.Amount))
+		err = cmp.Or(err, t.checkLastCell(r, transfer.Amount))
 	}
 	t.addTransfer(r.number, transfer, cmp.Or(r.err, r.checkMergedLines(1, t.isPaymentLine), t.checkCellCount(r), t.checkSplitAmount(r), err))
 	return nil
@@ -163,12 +164,11 @@ func (t *table) parseTransfer(r *row) (types.Transfer, error) {
 		fromErr = errors.New(`column "from" is empty: fill it in, or pass --from`)
 	}
 	if _, hasCurrency := t.indexByColumn[columnCurrency]; hasCurrency {
-		currencyErr = t.checkCurrency(t.getColumn(cells, columnCurrency))
+		currencyErr = t.CheckCurrency(t.getColumn(cells, columnCurrency))
 	}
 	transfer.To, toErr = t.parseAccount(cells, columnTo)
 	transfer.Amount, amountErr = t.parseAmountCell(t.getColumn(cells, columnAmount))
-	return transfer, cmp.Or(checkID(transfer.ID), toErr, amountErr, fromErr, currencyErr,
-		t.checkStableID(transfer.ID, r.hasTextID))
+	return transfer, cmp.Or(identity.CheckIntact(transfer.ID), toErr, amountErr, fromErr, currencyErr)
 }
 
 func (t *table) parseAccount(cells []string, column string) (types.Account, error) {
@@ -176,7 +176,7 @@ func (t *table) parseAccount(cells []string, column string) (types.Account, erro
 	if cell == "" {
 		return types.Account{}, fmt.Errorf("column %q is empty: complete the row, or remove it if it is a total or a note", column)
 	}
-	if account, isListed := t.Directory.findAccount(cell); isListed {
+	if account, isListed := t.Directory.FindAccount(cell); isListed {
 		return account, nil
 	}
 	account, err := types.ParseAccount(strings.ToLower(cell))

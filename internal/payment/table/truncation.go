@@ -56,7 +56,7 @@ func (t *table) countDecimals(text string, amount uint64) (count int, separator 
 		return 0, ""
 	}
 	if count, separator = len(text)-index-1, text[index:index+1]; count == groupDigits {
-		if value, err := parseAmount(text, separator, t.Decimals); err != nil || value != amount {
+		if value, err := ParseAmount(text, separator, t.Decimals); err != nil || value != amount {
 			return 0, ""
 		}
 	}

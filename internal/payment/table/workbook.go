@@ -26,8 +26,8 @@ type sheetReader struct {
 }
 
 func (p *parser) readWorkbook(input io.Reader) error {
-	if p.Encoding != nil || p.DecimalSeparator == "," || p.IDElement != "" {
-		return errors.New("the file is a workbook, to which --encoding, --decimal-separator , and --id-element do not apply")
+	if p.Encoding != nil || p.DecimalSeparator == "," {
+		return errors.New("the file is a workbook, to which --encoding and --decimal-separator , do not apply")
 	}
 	data, err := readBounded(input)
 	if err != nil {
@@ -134,7 +134,6 @@ func (r *sheetReader) convertKnownCells(stored *xlsx.Row, current *row) error {
 		err := r.columnByName[name].CheckVisible(stored.Number)
 		if err == nil && getCell(current.cells, index) != "" {
 			current.cells[index], err = r.convertCell(name, stored.Cells[index], stored.Number)
-			current.hasTextID = current.hasTextID || (name == columnID && !stored.Cells[index].IsNumber)
 		}
 		if err != nil {
 			return fmt.Errorf("cell %s: %w", xlsx.FormatCellName(index, stored.Number), err)
@@ -199,7 +198,7 @@ func (t *table) convertAmount(shown, stored string) (string, error) {
 	unit := strings.TrimFunc(shown, isNumberCharacter)
 	switch {
 	case !isNumberPart(stored):
-		return stored, nil // parseAmount names the cause.
+		return stored, nil // ParseAmount names the cause.
 	case unit != "" && !t.isCurrencySymbol(unit):
 		return "", fmt.Errorf("amount is shown as %.48q, and %.16q is not the network's currency: "+
 			"change its number format", shown, unit)

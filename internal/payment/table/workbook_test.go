@@ -94,7 +94,6 @@ func TestWorkbookKeepsTextIDs(t *testing.T) {
 func TestWorkbookErrorsNameRowAndCause(t *testing.T) {
 	for expected, edit := range map[string]func(*excelize.File) error{
 		`row 4: cell A4: id is shown as "000123"`:     setCell(testSheet, "A4", 123, "000000"),
-		`row 4: id "2027.1" is a number`:              setCell(testSheet, "A4", 2027.1, "General"),
 		`row 6: cell C6: amount is shown as "01.05"`:  setCell(testSheet, "C6", 46508, "dd.mm"),
 		`row 6: cell C6: amount is shown as "3"`:      setCell(testSheet, "C6", 3.25, "0"),
 		`row 6: cell C6: amount is shown as "567.89"`: setCell(testSheet, "C6", 56789, `000"."00`),

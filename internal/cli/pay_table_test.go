@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+)
+
+func TestOrdinaryIDsNeedNoFlag(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	ids := []string{"1001", "1002", "rent-2027-01", "2027-01-ann", "2027-0001", "PO-17", "Invoice 12", "A1", formatUETR(1)}
+	for _, id := range ids {
+		for range 2 {
+			f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow(id, "Rent"))+flags)
+		}
+	}
+	f.requirePaidAmount(uint64(len(ids)) * 900_00)
+}
+
+func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("CHF0100", 900_00))
+	f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(formatRow("CHF0100", ""))+flags, `"repeated_count": 1`)
+	for _, id := range []string{"CHF 100.00", "CHF0200", "000123", "Jan-27", "Müller-1", "M?ller-1"} {
+		rows := append(formatRow(id, ""), "inv-1,member-1,1.00,\n"...)
+		confirmingFlags := flags + " --confirm-new " + f.writeFile([]byte(id))
+		f.requireOutput(ExitFailure, "pay "+f.writeFile(rows)+confirmingFlags, "row 2: id \""+id)
+		arguments := "--file " + f.writeFile(rows) + confirmingFlags + " --genesis " + f.writeGenesisFile()
+		if err := runOffline(t, withCommonFlags((*app).newSignCommand), arguments); err == nil || !strings.Contains(err.Error(), "a spreadsheet may change it") {
+			t.Errorf("error of tx sign for %q is %v, expected a refusal", id, err)
+		}
+	}
+	f.requirePaidAmount(900_00)
+}
+
+func TestRowsThatAreNumberedAgainSendNothing(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,5.00\n"))+flags)
+	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,7.00\n2,member-1,5.00\n"))+flags, "row 2: id_conflict")
+	f.requirePaidAmount(5_00)
+}
+
+func TestRefusedFileLeavesNoEarlierResults(t *testing.T) {
+	first, second := testPayment{endToEndID: "rent", ageDays: 1}.formatPain001(), testPayment{endToEndID: "rent"}.formatPain001()
+	unknownAccount := testPayment{endToEndID: "fee", account: "<Id><Othr><Id>member-1/9</Id></Othr></Id>"}.formatPain001()
+	for name, test := range map[string]struct {
+		paid, refused        []byte
+		suffix, confirmation string
+	}{
+		"conflicting row":   {formatRow("rent", "January"), formatRow("rent", "February"), ".results.csv", "settled"},
+		"invalid row":       {formatRow("rent", "January"), formatRow("", ""), ".results.csv", "settled"},
+		"unknown account":   {first, unknownAccount, ".results.xml", "ACSC"},
+		"truncated message": {first, second[:200], ".results.xml", "ACSC"},
+		"empty message":     {first, nil, ".results.xml", "ACSC"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			path := f.writeFile(test.paid)
+			requireConfirmation := func(suffix string, expected bool) {
+				t.Helper()
+				if results, _ := os.ReadFile(path + suffix); strings.Contains(string(results), test.confirmation) != expected {
+					t.Errorf("%s is %q, expected %s: %v", suffix, results, test.confirmation, expected)
+				}
+			}
+			f.runCommand(ExitSuccess, "pay "+path+flags)
+			testnet.Must(0, os.WriteFile(path, test.refused, 0o600))
+			f.runCommand(ExitFailure, "pay "+path+flags)
+			requireConfirmation(test.suffix, false)
+			requireConfirmation(test.suffix+".previous", true)
+			testnet.Must(0, os.WriteFile(path, test.paid, 0o600))
+			f.runCommand(ExitSuccess, "pay "+path+flags)
+			requireConfirmation(test.suffix, true)
+			requireConfirmation(test.suffix+".previous", false)
+		})
+	}
+}

@@ -1,0 +1,121 @@
+// Package payment reads a payment file of any format: CSV, a workbook or an ISO 20022 message.
+package payment
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"io/fs"
+	"strings"
+	"time"
+
+	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/payment/legacy"
+	"marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/types"
+)
+
+// readBufferBytes also bounds the white space before the first tag of a message.
+const readBufferBytes = 64 << 10
+
+// Options say how to interpret a file.
+type Options struct {
+	table.Options
+	// IsCurrencyFixed is set if the genesis names Currency.
+	IsCurrencyFixed bool
+	// Now is the time that a payment's requested date must not exceed.
+	Now time.Time
+}
+
+// File is a payment file.
+type File struct {
+	table.File
+	// Message is nil unless the file is an ISO 20022 message. Its transfers can share IDs.
+	Message *iso20022.Message
+	// IsUnpayable is set if Message is refused at any time, and with any options, key and ledger state.
+	IsUnpayable bool
+	// Details has the plaintext of the details of each transfer of Message.
+	Details [][]byte
+	// legacyPayments has one element per transfer of Message, or of a signed transaction.
+	legacyPayments []*legacy.Payment
+	// isSigned is set by NewSignedFile.
+	isSigned bool
+}
+
+// LegacyPayments are keyed by ID. They are what the check of a transaction cannot derive from its transfers.
+type LegacyPayments map[string]*legacy.Payment
+
+// NewSignedFile returns the file of transfers that were signed offline, which it numbers from 1.
+func NewSignedFile(transfers []types.Transfer, legacyPayments LegacyPayments) *File {
+	f := &File{File: table.File{Transfers: transfers}, isSigned: true}
+	for index, transfer := range transfers {
+		f.RowNumbers, f.legacyPayments = append(f.RowNumbers, index+1), append(f.legacyPayments, legacyPayments[transfer.ID])
+	}
+	return f
+}
+
+// IsTable reports whether the transfers are unsigned rows of CSV or of a workbook.
+func (f *File) IsTable() bool { return f.Message == nil && !f.isSigned }
+
+// ListIndexes returns the index of each transfer.
+func (f *File) ListIndexes() []int {
+	indexes := make([]int, len(f.Transfers))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// NewRowErrors returns a collector whose messages refer to f.RowNumbers.
+func (f *File) NewRowErrors() *table.RowErrors { return &table.RowErrors{IsMessage: f.Message != nil} }
+
+// GetLegacyPayment returns nil if no earlier release can have paid the transfer at index under another ID or memo.
+func (f *File) GetLegacyPayment(index int) *legacy.Payment {
+	if f.IsTable() {
+		return legacy.NewRow(f.Transfers[index].ID)
+	}
+	return f.legacyPayments[index]
+}
+
+// Read selects the format by the content of source. Its error lists the invalid rows and their causes. With an error,
+// the file is nil unless it is a well-formed ISO 20022 message; then only its Message and its IDs are valid.
+func Read(source io.Reader, options Options) (*File, error) {
+	input := bufio.NewReaderSize(source, readBufferBytes)
+	if IsMessage(input) {
+		return readMessage(input, options)
+	}
+	var remainder io.Reader = input
+	if file, isFile := source.(fs.File); isFile {
+		remainder = bufferedFile{file, input}
+	}
+	rows, err := table.Read(remainder, options.Options)
+	if err != nil {
+		return nil, err
+	}
+	return &File{File: *rows}, nil
+}
+
+// bufferedFile lets a reader refuse a file by its size.
+type bufferedFile struct {
+	fs.File
+	buffer *bufio.Reader
+}
+
+func (f bufferedFile) Read(data []byte) (int, error) { return f.buffer.Read(data) }
+
+// IsMessage reports whether Read takes source for an ISO 20022 message. It may consume a prefix of source.
+func IsMessage(source io.Reader) bool {
+	// The format's reader reports a failure of Peek or of the decoder.
+	prefix, _ := bufio.NewReaderSize(source, readBufferBytes).Peek(readBufferBytes)
+	text, _ := io.ReadAll(table.DecodeText(bytes.NewReader(prefix), nil))
+	return bytes.HasPrefix(bytes.TrimSpace(text), []byte("<"))
+}
+
+// ReadIDs returns the set of the lines of input, without surrounding spaces.
+func ReadIDs(input io.Reader) (map[string]bool, error) {
+	ids, scanner := map[string]bool{}, bufio.NewScanner(table.DecodeText(input, nil))
+	for scanner.Scan() {
+		ids[strings.TrimSpace(scanner.Text())] = true
+	}
+	return ids, scanner.Err()
+}

@@ -1,0 +1,124 @@
+package run
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/identity"
+	"marlowe.example/marrow/types"
+)
+
+// StatusRefused is that of a transfer that was not sent, or whose ID has a receipt for other content.
+const StatusRefused types.Status = "refused"
+
+// The reasons of a refusal.
+const (
+	// ReasonConflict marks an ID that is used for other content.
+	ReasonConflict = string(client.CodeIDConflict)
+	// ReasonDuplicate marks a payment that another message has made, or of which a secondary ID is used.
+	ReasonDuplicate = string(client.CodeDuplicatePayment)
+	// ReasonPruned marks an ID or a secondary ID that is used, and whose receipt no node has.
+	ReasonPruned     = string(client.CodePruned)
+	ReasonUnstableID = "unstable_id"
+	// ReasonEarlierRelease marks a payment that a release before protocol version 5 may have made.
+	ReasonEarlierRelease = "earlier_release"
+)
+
+const confirmationRemedy = "if it is a new payment, list its id in --confirm-new"
+
+// Result is what is known about one transfer.
+type Result struct {
+	Status types.Status
+	// Reason is the ledger's reason for a rejection, or that of a refusal.
+	Reason string
+	// Height is that of the transfer's own receipt, or 0.
+	Height uint64
+	// Cause explains Reason, unless that suffices.
+	Cause error
+	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment or message.
+	IsDuplicate bool
+	// Receipt is set only by a lookup with Config.KeepsReceipts.
+	Receipt *types.Receipt
+}
+
+func (r *Result) isDecided() bool { return r.Status != types.StatusUnknown || r.Reason != "" }
+
+func newRefusal(reason string, cause error) Result {
+	return Result{Status: StatusRefused, Reason: reason, Cause: cause}
+}
+
+func newDuplicate(cause error) Result {
+	return Result{Status: StatusRefused, Reason: ReasonDuplicate, Cause: cause, IsDuplicate: true}
+}
+
+func newOutcomeResult(outcome *client.Outcome) Result {
+	if outcome.Error != nil {
+		return newRefusal(string(outcome.Error.Code), outcome.Error)
+	}
+	result := Result{Status: outcome.Status, Reason: outcome.Reason, IsDuplicate: outcome.IsDuplicatePayment()}
+	if outcome.HasReceipt() {
+		result.Height = outcome.Height
+	}
+	return result
+}
+
+func (r *Run) newReceiptResult(receipt *types.Receipt) Result {
+	result := Result{
+		Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height, IsDuplicate: receipt.Reason == ReasonDuplicate,
+	}
+	if r.KeepsReceipts {
+		result.Receipt = receipt
+	}
+	return result
+}
+
+func newPrunedError(id string) error {
+	return fmt.Errorf("id %q is used in a pruned block or on a predecessor network: "+
+		"look up its outcome on a node that has that block", id)
+}
+
+// compareReceipt returns the result of the transfer at index, whose ID has receipt.
+func (r *Run) compareReceipt(index int, receipt *types.Receipt) Result {
+	transfer := &r.Transfers[index]
+	paid, err := receipt.ParseTransfer(r.Genesis.Decimals)
+	hasSameID := err == nil && receipt.SecondaryID == ""
+	hasSameAmount := hasSameID && paid.Amount == transfer.Amount
+	hasSameAccounts := paid.From == transfer.From && paid.To == transfer.To
+	if hasSameAmount && hasSameAccounts && paid.Memo == transfer.Memo {
+		return r.newReceiptResult(receipt)
+	}
+	tag, isTagged := identity.ParseMemo(transfer.Memo)
+	if paidTag, _ := identity.ParseMemo(paid.Memo); isTagged && hasSameAmount && paidTag == tag && paid.Memo != transfer.Memo {
+		return newDuplicate(fmt.Errorf("another message has sent the payment %s", describeReceipt(receipt)))
+	}
+	result := newRefusal(ReasonConflict, NewConflictProblem(receipt))
+	// With another directory, this very message may have paid other accounts of the ledger.
+	result.IsDuplicate = !hasSameAmount || paid.Memo != transfer.Memo
+	return result
+}
+
+func describeReceipt(receipt *types.Receipt) string {
+	return fmt.Sprintf("%q, which was %s at height %d", receipt.ID, receipt.Status, receipt.Height)
+}
+
+// NewConflictProblem returns the problem of an item whose ID has receipt, which is for other content.
+func NewConflictProblem(receipt *types.Receipt) *client.Problem {
+	if receipt.SecondaryID != "" {
+		return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d as a reference of the payment %q: %s",
+			receipt.SecondaryID, receipt.Height, receipt.ID, DescribeContent(receipt))
+	}
+	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s",
+		receipt.ID, receipt.Height, DescribeContent(receipt))
+}
+
+// DescribeContent returns the transfer or the operation of receipt in one line.
+func DescribeContent(receipt *types.Receipt) string {
+	if receipt.Operation != nil {
+		return fmt.Sprintf("%s by %s", receipt.Operation.Kind, receipt.Member)
+	}
+	description := fmt.Sprintf("%s from %v to %v", receipt.Amount, receipt.From, receipt.To)
+	if receipt.Memo != "" {
+		description += fmt.Sprintf(", memo %q", receipt.Memo)
+	}
+	return description
+}
