@@ -113,7 +113,8 @@ func (in *Ingress) confirmRefusals(ctx context.Context, submissions group, at ap
 
 // checkHistory sets the outcomes of the items whose IDs have one, and returns the last block that it covered.
 func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitypes.AtBlock, error) {
-	undecided := submissions.listUnchecked()
+	undecided := submissions.listUndecided()
+	undecided = appendSecondaryIDs(undecided)
 	result, err := in.searchHistory(ctx, searchedIDs{listItemDigests(undecided), func(index int) ([]byte, uint64) {
 		return undecided[index].transaction.raw.Member, undecided[index].unusedHeight
 	}})

@@ -23,9 +23,8 @@ func (s *submission) addItems(transaction *transaction) {
 	transaction.items = s.items[firstIndex:]
 }
 
-// listUnchecked returns the undecided items, followed by those of their secondary IDs that are not known as used.
-func (g group) listUnchecked() []*item {
-	unchecked := g.listUndecided()
+// appendSecondaryIDs appends those secondary IDs of the items in unchecked that are not known as used.
+func appendSecondaryIDs(unchecked []*item) []*item {
 	for _, transfer := range unchecked {
 		for index := range transfer.secondaryIDs {
 			if secondary := &transfer.secondaryIDs[index]; secondary.block == nil {

@@ -169,7 +169,7 @@ func (g group) listUndecided() []*item {
 
 // splitByArchivedIDs separates the submissions that repeat an ID whose outcome is in the archive.
 func (g group) splitByArchivedIDs(index History) (others, archived group) {
-	undecided := g.listUnchecked()
+	undecided := appendSecondaryIDs(g.listUndecided())
 	isArchived := map[*transaction]bool{}
 	for _, itemIndex := range index.MatchArchivedIDs(listItemDigests(undecided)) {
 		isArchived[undecided[itemIndex].transaction] = true

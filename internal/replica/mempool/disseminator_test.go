@@ -166,7 +166,10 @@ func TestDisseminatorPublishesNoAttestationInVersion4(t *testing.T) {
 	message := c.buildForwarded(transaction.Bytes)
 	message.records.Bundles = []ledger.Bundle{{TransactionCount: 1}}
 	testnet.Must(0, c.getDisseminator().Context.Dispatch(c.getIngress(1).Peer, wire.KindTransactions, codec.Encode(message)))
-	c.checkOnlyID(t, transaction)
+	c.RunFor(c.slot / 2)
+	if batches := c.orderBatches(); len(batches) != 1 || batches[0].Bundles != nil {
+		t.Fatalf("the leader has the batches %v, expected one without bundles", batches)
+	}
 }
 
 func TestInvalidAttestationBlocksOnlyItsSender(t *testing.T) {
