@@ -12,6 +12,10 @@ const (
 	WarningRefusingPayments WarningCode = "refusing_payments"
 	// WarningWrongValidatorKey means that a validator's node lacks its registered vote key.
 	WarningWrongValidatorKey WarningCode = "wrong_validator_key"
+	// WarningWaitingForRegisteredStake means that a quorum is connected, but too little of it is registered.
+	WarningWaitingForRegisteredStake WarningCode = "waiting_for_registered_stake"
+	// WarningDigestStoreFailing means that a validator uses tmpfs in place of its persistent digest store.
+	WarningDigestStoreFailing WarningCode = "digest_store_failing"
 	// WarningWaitingForIDs means that blocks are empty, because the quorum needs validators that lack old IDs.
 	WarningWaitingForIDs WarningCode = "waiting_for_ids"
 )

@@ -114,6 +114,8 @@ type Validator struct {
 	Key            bls.PublicKey   `json:"key"`
 	TransportKey   types.PublicKey `json:"transport_key"`
 	Addresses      []string        `json:"addresses"`
+	// Incarnation is the registered one. It is omitted until the first registration.
+	Incarnation types.Incarnation `json:"incarnation,omitzero"`
 }
 
 // ValidatorList is the response of GET /v1/validators.

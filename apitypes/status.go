@@ -72,6 +72,8 @@ type ReplicaStatus struct {
 	MayHaveLowerFork bool `json:"-"`
 	// DisputedHeight is the first height that a fork disputes, or 0 if the node has not halted.
 	DisputedHeight uint64 `json:"disputed_height,omitzero"`
+	// Fencing is nil before protocol version 5.
+	Fencing *Fencing `json:"fencing,omitempty"`
 	// NodeID is nil until the ledger lists the node's transport key.
 	NodeID *types.NodeID `json:"node_id,omitempty"`
 	View   types.View    `json:"view,string"`

@@ -92,6 +92,30 @@ groups:
           summary: The validator's vote is missing from {{ $value | humanizePercentage }} of the recent blocks.
           runbook: Missed votes and clock offset
 
+      - alert: MarrowWaitingForRegisteredStake
+        expr: marrow_warning{code="waiting_for_registered_stake"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A quorum is connected, but too little of it is registered. The status names whom finality needs.
+          runbook: The network waits for registered stake
+
+      - alert: MarrowDigestStoreFailing
+        expr: marrow_warning{code="digest_store_failing"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The validator uses tmpfs, because its digest store fails. Its status has the error.
+          runbook: Persistent digest stores
+
+      - alert: MarrowFewPersistentStores
+        expr: marrow_persistent_stake_ratio <= 1 / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the stake has a persistent digest store, so a power cut of all needs an operator.
+          runbook: Persistent digest stores
+
       - alert: MarrowDuplicatedStake
         expr: marrow_duplicated_stake_ratio >= 0.2
         for: 2m

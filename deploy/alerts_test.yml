@@ -54,6 +54,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="MarrowMissedVotes", instance="frequent"}', value: 1}
 
+  - name: persistent stores on exactly half of the stake alert, as do a lasting wait and a failing store
+    interval: 1m
+    input_series:
+      - {series: 'marrow_persistent_stake_ratio{instance="half"}', values: 0.5x6}
+      - {series: 'marrow_persistent_stake_ratio{instance="majority"}', values: 0.501x6}
+      - {series: 'marrow_warning{code="waiting_for_registered_stake", instance="waiting"}', values: 0x4 1 1}
+      - {series: 'marrow_warning{code="digest_store_failing", instance="failing"}', values: 1x6}
+      - {series: 'marrow_warning{code="digest_store_failing", instance="restarted"}', values: 0x4 1 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MarrowFewPersistentStores", instance="half"}', value: 1}
+          - {labels: '{alertname="MarrowWaitingForRegisteredStake", instance="waiting"}', value: 1}
+          - {labels: '{alertname="MarrowDigestStoreFailing", instance="failing"}', value: 1}
+
   - name: duplicated stake warns from a fifth, and is critical at once from a third
     interval: 1m
     input_series:

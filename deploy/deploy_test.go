@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
@@ -27,6 +28,7 @@ func findInRules(t *testing.T, pattern string) (groups []string) {
 
 func TestNodeServesEverySeriesOfTheAlertRules(t *testing.T) {
 	node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{})
+	node.Fencing.Store(new(apitypes.Fencing))
 	response := httptest.NewRecorder()
 	node.Server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, node.URL+"/metrics", nil))
 	for _, selector := range findInRules(t, `(marrow_\w+(?:\{[^}]*\})?)`) {

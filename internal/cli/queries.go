@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -57,18 +58,20 @@ func (a *app) printStatus(status *client.Status) {
 	if status.NodeID != nil {
 		nodeID = fmt.Sprint(*status.NodeID)
 	}
-	a.printTable(
-		row{"State:", status.State},
-		row{"Waiting reason:", cmp.Or(status.WaitingReason, "none")},
-		row{"Ready:", status.IsReady},
-		row{"Node:", nodeID},
-		row{"Finalized:", fmt.Sprintf("height %d, round %d, era %d (%s)", finalized.Height, finalized.Round, finalized.Era, formatTime(finalized.BlockTime))},
-		row{"Block hash:", finalized.Hash},
-		row{"Peers:", fmt.Sprintf("%d; %s of the stake is connected", status.PeerCount, formatPercent(status.ConnectedStakeRatio))},
-		row{"Link:", formatLink(status.Link)},
-		row{"History complete:", status.IsHistoryComplete},
-		row{"Genesis hash:", status.GenesisHash},
-		row{"Version:", status.Version})
+	a.printTable(slices.Concat([]row{
+		{"State:", status.State},
+		{"Waiting reason:", cmp.Or(status.WaitingReason, "none")},
+		{"Ready:", status.IsReady},
+		{"Node:", nodeID},
+		{"Finalized:", fmt.Sprintf("height %d, round %d, era %d (%s)", finalized.Height, finalized.Round, finalized.Era, formatTime(finalized.BlockTime))},
+		{"Block hash:", finalized.Hash},
+		{"Peers:", fmt.Sprintf("%d; %s of the stake is connected", status.PeerCount, formatPercent(status.ConnectedStakeRatio))},
+	}, listFencingRows(status.Fencing), []row{
+		{"Link:", formatLink(status.Link)},
+		{"History complete:", status.IsHistoryComplete},
+		{"Genesis hash:", status.GenesisHash},
+		{"Version:", status.Version},
+	})...)
 	if status.IsBehind {
 		a.printLine("BEHIND: the node may lack later blocks, and refuses reads of its latest state without --stale.")
 	}
@@ -78,13 +81,10 @@ func (a *app) printStatus(status *client.Status) {
 		a.printLine("DISPUTED: the blocks from height %d on conflict with another finalized branch.", status.DisputedHeight)
 	}
 	if len(status.MissingValidators) > 0 {
-		rows := []row{{"VALIDATOR", "MEMBER", "STAKE", "SHARE"}}
-		for _, missing := range status.MissingValidators {
-			rows = append(rows, row{missing.Index, missing.Member, missing.Stake, formatPercent(missing.StakeRatio)})
-		}
 		a.printLine("Missing validators (%d), largest first:", status.MissingValidatorCount)
-		a.printTable(rows...)
+		a.printValidatorStakes(status.MissingValidators)
 	}
+	a.printFencingWait(status.Fencing)
 	a.printBlockTiming(status)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	validatorHeader = row{"INDEX", "MEMBER", "STATUS", "DEPOSIT", "STAKE", "PARTICIPATION", "PAYOUT_HEIGHT", "ADDRESSES", "VERSION"}
+	validatorHeader = row{"INDEX", "MEMBER", "STATUS", "DEPOSIT", "STAKE", "PARTICIPATION", "PAYOUT_HEIGHT", "ADDRESSES", "VERSION", "DIGEST_STORE"}
 	observerHeader  = row{"INDEX", "MEMBER", "TRANSPORT_KEY", "ADDRESSES"}
 )
 
@@ -133,7 +133,8 @@ func buildValidatorRow(v client.Validator) row {
 	if v.Status == "active" && !v.IsVoting {
 		participation += " (not voting)"
 	}
-	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, participation, payoutHeight, strings.Join(v.Addresses, ","), v.SupportedVersion}
+	return row{v.Index, v.Member, v.Status, v.Deposit, v.Stake, participation, payoutHeight, strings.Join(v.Addresses, ","), v.SupportedVersion,
+		describeDigestStore(v.Incarnation)}
 }
 
 func buildObserverRow(observer client.Observer) row {

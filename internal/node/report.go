@@ -33,6 +33,7 @@ func (n *node) publishReport() {
 		ConnectedStakeRatio:     float64(n.sumConnectedStake(registry.Set)) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
+		Fencing:                 n.describeFencing(registry, &consensus),
 		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
 		ArePeersMissingBodies:   r.Syncer.ArePeersMissingBodies(),
 		MissedVoteCount:         n.missedVoteCount,
@@ -124,6 +125,9 @@ func (n *node) sumConnectedStake(set *types.ValidatorSet) (stake uint64) {
 
 // listMissingValidators returns, by descending stake, the validators that recovery or finality waits for.
 func (n *node) listMissingValidators(state *consensus.Report) []types.NodeID {
+	if wait := state.Fencing.Wait; wait != nil {
+		return wait.Absent
+	}
 	if state.WaitingReason == "" || state.MissingReplies != nil || n.replica.Forks.IsHalted() {
 		return state.MissingReplies
 	}

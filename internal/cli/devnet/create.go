@@ -12,11 +12,14 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
 )
 
@@ -170,10 +173,25 @@ func (b *builder) writeValidator(index int) error {
 	validator.Key, validator.ProofOfPossession, validator.TransportKey = validatorKey.PublicKey(), validatorKey.ProvePossession(), transportKey.PublicKey()
 	keys := home.Home{TransportKey: transportKey, ValidatorKey: validatorKey}
 	err := b.writeHome(index, keys)
+	if err == nil {
+		err = b.registerIncarnation(index)
+	}
 	if pairIndex := slices.Index(b.Spec.Pairs, types.NodeID(index)); err == nil && pairIndex >= 0 {
 		return b.writeHome(b.Spec.ValidatorCount+pairIndex, keys)
 	}
 	return err
+}
+
+// registerIncarnation lets the first host of a validator launch without an operator. A real network
+// must not do that, because a copy of the unused home would count as registered too.
+func (b *builder) registerIncarnation(index int) error {
+	if !b.Genesis.ProtocolVersion().Rules().HasIncarnations {
+		return nil
+	}
+	id := &b.Genesis.Validators[index].Incarnation
+	_, _ = rand.Read(id[:]) // It never fails.
+	path := b.ResolvePath(b.Nodes[index].Home, home.DataSubdirectory, replica.WatermarksFile)
+	return signer.ProvisionIncarnation(vfs.Default, path, *id)
 }
 
 func (b *builder) writeHome(nodeIndex int, h home.Home) error {

@@ -35,6 +35,8 @@ var warningChecks = []struct {
 	code     apitypes.WarningCode
 	describe func(*Server, *apitypes.Status) string
 }{
+	{apitypes.WarningWaitingForRegisteredStake, (*Server).describeWaitForRegisteredStake},
+	{apitypes.WarningDigestStoreFailing, (*Server).describeDigestStoreFailure},
 	{apitypes.WarningRefusingPayments, (*Server).describeRefusals},
 	{apitypes.WarningSlowPayments, (*Server).describeSlowPayments},
 	{apitypes.WarningSlowDisk, (*Server).describeSlowDisk},

@@ -92,6 +92,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendGauge("history_complete", "1 if no ID, index or archived block is missing.", convertBool(status.IsHistoryComplete))
 	sink.sendHistoryGauges(status.HistoryStatus)
 	sink.sendDiagnosisMetrics(status)
+	sink.sendFencingGauges(status.Fencing)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))
 	sink.sendGauge("api_certificate_remaining_seconds", "Time until the API's certificate expires, or +Inf without TLS.",
 		measureCertificateValidity(c.server.config.TLS))

@@ -91,7 +91,7 @@ func (s *Server) checkReadiness(status *apitypes.ReplicaStatus) error {
 
 func (s *Server) buildStatus() *apitypes.Status {
 	replica, tip := s.config.Node.GetStatus(), s.config.Store.Tip()
-	replica.IsBehind = s.isBehind(&replica)
+	replica.IsBehind, replica.Fencing = s.isBehind(&replica), s.describeFencing(replica.Fencing)
 	history := s.config.History.GetStatus()
 	status := &apitypes.Status{
 		ReplicaStatus: replica,

@@ -26,9 +26,13 @@ func getStake(registry *ledger.Registry, index types.NodeID) uint64 {
 }
 
 // describeMissing names the members and stakes of the first validators of indexes.
-func (s *Server) describeMissing(indexes []types.NodeID) (missing []apitypes.MissingValidator) {
+func (s *Server) describeMissing(indexes []types.NodeID) []apitypes.MissingValidator {
+	return s.describeValidators(indexes[:min(len(indexes), maxMissingValidators)])
+}
+
+func (s *Server) describeValidators(indexes []types.NodeID) (missing []apitypes.MissingValidator) {
 	registry := s.config.Ledger.Registry()
-	for _, index := range indexes[:min(len(indexes), maxMissingValidators)] {
+	for _, index := range indexes {
 		if validator := registry.FindValidator(index); validator != nil {
 			stake := getStake(registry, index)
 			missing = append(missing, apitypes.MissingValidator{
@@ -52,7 +56,8 @@ func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorL
 			Participation: participation[index], LastVoteHeight: lastVoteHeight,
 			IsVoting: stake > 0 && registry.Height-lastVoteHeight < votingWindowBlocks && !missing.Has(validator.Index),
 			Key:      validator.Key, TransportKey: validator.TransportKey, Addresses: validator.Addresses,
-			Successor: validator.Successor, ReleaseHeight: validator.ReleaseHeight, SupportedVersion: registry.GetSupportedVersion(validator),
+			Incarnation: validator.Incarnation.Incarnation,
+			Successor:   validator.Successor, ReleaseHeight: validator.ReleaseHeight, SupportedVersion: registry.GetSupportedVersion(validator),
 		}
 		for _, withdrawal := range validator.Unbonding {
 			described.Withdrawals = append(described.Withdrawals, apitypes.Withdrawal{Amount: s.formatAmount(withdrawal.Amount), PayoutHeight: withdrawal.PayoutHeight})

@@ -107,6 +107,8 @@ func (s *fileStore) swapDigest(_ context.Context, incarnation types.IncarnationI
 	} else if err != nil {
 		return fmt.Errorf("lock %s: %w", path, err)
 	}
+	// Closing would not release the lock while a forked child still shares the descriptor.
+	defer func() { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }()
 	if actual, err := readEntry(file, incarnation); err != nil {
 		return err
 	} else if actual != expected {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/api"
@@ -46,6 +47,8 @@ type Options struct {
 
 // Node is one API server, and the stand-in for its replica.
 type Node struct {
+	// Fencing is that of the status.
+	Fencing atomic.Pointer[apitypes.Fencing]
 	URL     string
 	Client  *client.Client
 	Server  *api.Server
@@ -136,6 +139,7 @@ func (n *Node) GetStatus() client.ReplicaStatus {
 	status := client.ReplicaStatus{State: *n.state.Load(), HasSynced: n.HasSynced.Load(), PeerHeight: n.PeerHeight.Load()}
 	status.MayHaveLowerFork = n.MayHaveLowerFork.Load()
 	status.DisputedHeight = n.disputedHeight.Load()
+	status.Fencing = n.Fencing.Load()
 	return status
 }
 

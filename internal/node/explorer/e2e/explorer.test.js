@@ -342,6 +342,24 @@ test('the page reports a recovering or unreachable node, and resumes by itself',
   await page.locator('#notices .notice, #refresh-error .notice').first().waitFor({ state: 'detached' });
 });
 
+test('the overview names whom a waiting network needs', async (context) => {
+  const describeRemedy = (index) =>
+    ({ missing_stake_ratio: 0.2, validators: [{ index, member: `member${index}`, stake: '1.00', stake_ratio: 0.25 }] });
+  const fencing = {
+    standing: 'candidate', digest_store: 'postgresql', digest_store_error: 'connection refused',
+    registered_stake_ratio: 0.3, candidate_stake_ratio: 0.45, persistent_stake_ratio: 0.55,
+    wait: { majority: { ...describeRemedy(1), alternative_count: 2 }, mass_restart: describeRemedy(3) },
+  };
+  const page = await openPage(context, '', { mocks: { '/v1/status': { json: { ...await fetchJson('/v1/status'), fencing } } } });
+  await page.getByText('2 smaller validators can replace these.').waitFor();
+  for (const [title, member] of [['Validators that can return', 'member3'], ['Validators that can confirm', 'member1']]) {
+    await page.locator('.card', { hasText: title }).getByRole('link', { name: member }).waitFor();
+  }
+  assert.equal(await readField(page, 'Digest store'), 'PostgreSQL, failing');
+  assert.match(await readField(page, 'Registered stake'), /^30/);
+  assert.match(await readField(page, 'Stake with a persistent store'), /^55/);
+});
+
 test('a protected node asks for its token', async (context) => {
   const token = readFileSync(process.env.MARROW_TOKEN_FILE, 'utf8');
   const page = await openPage(context, 'member?name=member3', { baseURL: devnet.nodes[3].api });

@@ -50,7 +50,7 @@ export async function refreshStatus() {
     await pollForkReport(status);
     showStatus([renderBadge(status.state), ' Block ', renderBlockLink(status.finalized.height)], [
       hasForkReport && renderNotice('error', 'Conflicting blocks were finalized', renderLink('fork', {}, 'Open the fork report')),
-      status.behind && renderNotice('error', 'This node is behind or cut off', 'Balances and lists may be out of date.'),
+      status.behind && renderNotice('error', 'This node has no recent block', 'Balances and lists may be out of date.'),
       renderStateNotice(status),
     ]);
   } catch (error) {

@@ -4,6 +4,7 @@ import {
 } from '../components.js';
 import { formatLink, renderBlockTiming, renderWarnings } from '../diagnosis.js';
 import { createElement, createSvgElement } from '../dom.js';
+import { listFencingFields, renderFencingWait } from '../fencing.js';
 import { formatDuration, formatMilliseconds, formatNumber, formatPercent } from '../format.js';
 import { renderBlockTable } from './blocks.js';
 
@@ -52,6 +53,7 @@ function renderChart(slots, slotMs) {
 const renderNode = (status) => renderCard('This node', renderFields({
   State: renderBadge(status.state),
   'Node ID': status.node_id ?? 'Not registered',
+  ...listFencingFields(status),
   Era: status.finalized.era,
   Leader: renderValidatorLink(status.leader),
   Peers: formatNumber(status.peer_count),
@@ -75,6 +77,7 @@ export async function renderOverview() {
   return [
     renderTitle('Overview'),
     renderWarnings(status),
+    renderFencingWait(status),
     renderTiles({
       'Finalized height': renderBlockLink(status.finalized.height),
       'Last block': getFinalityAgeMs(status) < -status.slot_ms ? 'Dated ahead' : `${formatDuration(getFinalityAgeMs(status))} ago`,

@@ -104,6 +104,7 @@ export async function renderValidator(parameters) {
       Penalty: validator.status === 'slashed' && renderLink('penalty', { index }, 'Show the conflicting votes'),
       Successor: validator.successor && renderValidatorLink(validator.successor),
       'Supported version': validator.supported_version,
+      'Digest store': validator.incarnation && (validator.incarnation.persistent ? 'Persistent' : 'tmpfs'),
       'Deposit account': renderAccountLink(`deposit/${index}`),
       'Last vote': validator.last_vote_height > 0 ? ['Block ', renderBlockLink(validator.last_vote_height)] : 'None',
       Addresses: validator.addresses?.join(', '),
