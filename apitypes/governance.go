@@ -35,14 +35,15 @@ func DescribeKeyLimits(limits []types.KeyLimit, decimals uint8) (described []Key
 // Proposal is a decision of the members, with its approvals.
 type Proposal struct {
 	Number uint64             `json:"proposal"`
-	Kind   types.ProposalKind `json:"kind" enum:"approve-stake,remove-validator,suspend,resume,set-parameter,replace-owner-key"`
-	// Member, Validators, OwnerKey, Parameter and Value are set if Kind uses them.
+	Kind   types.ProposalKind `json:"kind" enum:"approve-stake,remove-validator,suspend,resume,set-parameter,replace-owner-key,set-archive-nodes"`
+	// Member, Validators, OwnerKey, Parameter, Value and ArchiveNodes are set if Kind uses them.
 	Member     string          `json:"member,omitzero"`
 	Validators []types.NodeID  `json:"validators,omitempty"`
 	OwnerKey   types.PublicKey `json:"owner_key,omitzero"`
 	Parameter  string          `json:"parameter,omitzero"`
 	// Value is the approved stake or the parameter's new value.
-	Value string `json:"value,omitzero"`
+	Value        string              `json:"value,omitzero"`
+	ArchiveNodes []types.ArchiveNode `json:"archive_nodes,omitempty"`
 	// CreatorReason is the creator's explanation.
 	CreatorReason string `json:"creator_reason,omitzero"`
 	// AffectedMembers are those whose keys, payments or stake the proposal changes.
@@ -76,7 +77,7 @@ type Proposal struct {
 func DescribeProposal(content *types.Proposal, decimals uint8) Proposal {
 	proposal := Proposal{
 		Kind: content.Kind, Member: content.Member, Validators: content.Validators, OwnerKey: content.OwnerKey,
-		Parameter: content.Parameter.TrimUnit(), CreatorReason: content.Reason,
+		Parameter: content.Parameter.TrimUnit(), CreatorReason: content.Reason, ArchiveNodes: content.ArchiveNodes,
 	}
 	switch content.Kind {
 	case types.ProposalApproveStake:
@@ -91,7 +92,7 @@ func DescribeProposal(content *types.Proposal, decimals uint8) Proposal {
 func (p *Proposal) ParseContent(decimals uint8) (content types.Proposal, err error) {
 	content = types.Proposal{
 		Kind: p.Kind, Member: p.Member, Validators: p.Validators, OwnerKey: p.OwnerKey, Reason: p.CreatorReason,
-		Parameter: types.AddParameterUnit(p.Parameter),
+		Parameter: types.AddParameterUnit(p.Parameter), ArchiveNodes: p.ArchiveNodes,
 	}
 	if p.Kind == types.ProposalSetParameter {
 		content.Value, err = content.Parameter.ParseValue(p.Value, decimals)

@@ -2,10 +2,14 @@ package apitypes
 
 // HistoryStatus is the part of Status that tells what the node's history lacks, and why.
 type HistoryStatus struct {
-	// MissingIDs is nil if the node's disk and archive have the IDs of all blocks.
+	// MissingIDs is nil if the node has all IDs that it must keep.
 	MissingIDs *MissingIDs `json:"missing_ids,omitempty"`
 	// Archive is nil if the node has none.
 	Archive *ArchiveStatus `json:"archive,omitempty"`
+	// PrunedHeight is the highest height whose transactions the node reads from an archive or the archive nodes.
+	PrunedHeight uint64 `json:"pruned_height,omitzero"`
+	// ArchiveNodes is nil before protocol version 5.
+	ArchiveNodes *ArchiveNodeList `json:"archive_nodes,omitempty"`
 }
 
 // MissingIDs describes the blocks about whose IDs the node must ask its peers.

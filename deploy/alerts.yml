@@ -164,6 +164,38 @@ groups:
           summary: The node cannot write, check or repair its archive. Its status has the error.
           runbook: A failing or incomplete archive
 
+      - alert: MarrowArchiveNodeBehind
+        expr: marrow_archive_nodes_behind > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} archive nodes are late, incomplete or have exited. "marrow archive nodes" names them.'
+          runbook: Archive nodes
+
+      - alert: MarrowArchiveNodeLacksBlock
+        expr: marrow_archive_nodes_failing_samples > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} archive nodes do not serve a block that they attest. "marrow archive nodes" names them.'
+          runbook: Archive nodes
+
+      - alert: MarrowBlocksNotArchived
+        expr: marrow_unattested_blocks > 8 * 1024
+        for: 1h
+        labels: {severity: critical}
+        annotations:
+          summary: Too few archive nodes attest the last {{ $value }} blocks, so no node will delete them.
+          runbook: Archive nodes
+
+      - alert: MarrowArchiveNodesShareDomain
+        expr: marrow_archive_domain_dominant == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: One failure domain has half or more of the archive nodes.
+          runbook: Archive nodes
+
       - alert: MarrowArchiveIncomplete
         expr: marrow_archive_missing_blocks > 0 and delta(marrow_archive_missing_blocks[1h]) >= 0
         for: 1h

@@ -127,6 +127,26 @@ tests:
           - {labels: '{alertname="MarrowArchiveFailing", instance="failing"}', value: 1}
           - {labels: '{alertname="MarrowArchiveIncomplete", instance="stalled"}', value: 1}
 
+  - name: archive nodes that stay behind, fail samples or share a domain alert, and a restart does not
+    interval: 1m
+    input_series:
+      - {series: 'marrow_archive_nodes_behind{instance="failing"}', values: 1x70}
+      - {series: 'marrow_archive_nodes_behind{instance="healthy"}', values: 0x40 1x29}
+      - {series: 'marrow_archive_nodes_failing_samples{instance="failing"}', values: 2x70}
+      - {series: 'marrow_archive_nodes_failing_samples{instance="healthy"}', values: 0x60 1x9}
+      - {series: 'marrow_unattested_blocks{instance="failing"}', values: 9000+30x70}
+      - {series: 'marrow_unattested_blocks{instance="healthy"}', values: 100+30x70}
+      - {series: 'marrow_archive_domain_dominant{instance="failing"}', values: 1x70}
+      - {series: 'marrow_archive_domain_dominant{instance="healthy"}', values: 0x70}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="MarrowArchiveNodeBehind", instance="failing"}', value: 1}
+          - {labels: '{alertname="MarrowArchiveNodeLacksBlock", instance="failing"}', value: 1}
+          - {labels: '{alertname="MarrowBlocksNotArchived", instance="failing"}', value: 1}
+          - {labels: '{alertname="MarrowArchiveNodesShareDomain", instance="failing"}', value: 1}
+
   - name: missing IDs alert unless a ready node is copying them
     interval: 1m
     input_series:

@@ -89,7 +89,7 @@ func (a *app) newArchiveCommand() *cobra.Command {
 			}
 		}))
 	})
-	return newGroup("archive", "Check a node's archive", verify)
+	return newGroup("archive", "List the archive nodes, or check a node's archive", a.newListArchiveNodesCommand(), verify)
 }
 
 // verifyArchive returns nil if the home in directory has no archive.

@@ -56,6 +56,7 @@ func (a *app) newAuditCommand() *cobra.Command {
 		if report != nil {
 			return a.reportFork(report, reportPath)
 		}
+		auditor.FetchBlock = a.newBlockFetcher(genesis)
 		var archiveErr error
 		if !skipsArchive {
 			archiveErr = a.auditArchives(ctx, genesis, homes)
@@ -123,7 +124,7 @@ func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []st
 		auditor.OnProgress = func(height, tipHeight uint64) {
 			progress.Do(func() { a.printNote("%s: checked %d of %d blocks", directory, height, tipHeight) })
 		}
-		if summaries[index], err = auditor.CheckDirectory(ctx, getStoreDirectory(directory)); err != nil {
+		if summaries[index], err = a.auditHome(ctx, *auditor, directory); err != nil {
 			return fmt.Errorf("audit of %s, which must be the home of a stopped node, failed: %w", directory, err)
 		}
 	}
@@ -152,6 +153,20 @@ func (a *app) auditHomes(ctx context.Context, auditor *audit.Auditor, homes []st
 			a.printLine("The two histories do not conflict")
 		}
 	}))
+}
+
+// auditHome starts at the oldest snapshot of a pruned home if no node supplies its blocks, unless --node is given.
+func (a *app) auditHome(ctx context.Context, auditor audit.Auditor, directory string) (*audit.Summary, error) {
+	summary, err := auditor.CheckDirectory(ctx, getStoreDirectory(directory))
+	if errors.Is(err, errBlockNotFetched) && len(a.nodeURLs) == 0 && ctx.Err() == nil {
+		a.printNote("%s: %v", directory, err)
+		auditor.FetchBlock = nil
+		summary, err = auditor.CheckDirectory(ctx, getStoreDirectory(directory))
+	}
+	if err == nil && summary.BaseHeight > 0 {
+		a.printNote("%s has pruned its old blocks. To replay those too, pass --node with the URL of any running node.", directory)
+	}
+	return summary, err
 }
 
 // findHalt returns the halt of homes with the lowest disputed height, or nil.

@@ -101,6 +101,7 @@ func (e *genesisExport) run(ctx context.Context) error {
 			return fmt.Errorf("%s is not the home of a stopped node: %w", directory, err)
 		}
 		defer source.Close()
+		source.FetchBlock = e.newBlockFetcher(source.Genesis)
 		source.OnProgress = func(height, lastHeight uint64) {
 			progress.Do(func() { e.printNote("%s: read %d of %d blocks", directory, height, lastHeight) })
 		}

@@ -16,7 +16,7 @@ func (a *app) newProposalCommand() *cobra.Command {
 		a.newStakeProposalCommand(), a.newRemovalProposalCommand(),
 		a.newMemberProposalCommand(types.ProposalSuspend, "", "Stop a member's payments").Command,
 		a.newMemberProposalCommand(types.ProposalResume, "", "End a member's suspension").Command,
-		a.newParameterProposalCommand(), a.newOwnerKeyProposalCommand())
+		a.newParameterProposalCommand(), a.newOwnerKeyProposalCommand(), a.newArchiveNodesProposalCommand())
 	list := a.newCommand("list", "List the undecided proposals, and the latest decided ones", func(ctx context.Context, _ []string) error {
 		return a.callWithGenesis(ctx, buildQueryCall(a, (*connection).readProvenProposals, func(list *client.ProposalList) {
 			printList(&a.printer, list.AtBlock, proposalHeader, list.Proposals, buildProposalRow)

@@ -121,6 +121,9 @@ func formatProposalSubject(proposal *client.Proposal) string {
 	for _, index := range proposal.Validators {
 		subject = append(subject, fmt.Sprint(index))
 	}
+	for _, node := range proposal.ArchiveNodes {
+		subject = append(subject, fmt.Sprintf("%d=%s", node.Node, node.FailureDomain))
+	}
 	if proposal.OwnerKey != (types.PublicKey{}) {
 		subject = append(subject, proposal.OwnerKey.String())
 	}

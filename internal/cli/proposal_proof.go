@@ -63,7 +63,10 @@ func (c *connection) verifyProposals(ctx context.Context, proposals ...client.Pr
 
 func (c *connection) matchesRecord(claimed *client.Proposal, registry *ledger.Registry, record *ledger.ProposalRecord) bool {
 	listFields := func(p *client.Proposal) []any {
-		return []any{p.Kind, p.Member, fmt.Sprint(p.Validators), p.OwnerKey, p.Parameter, p.Value, p.CreatorReason, p.Creator, fmt.Sprintf("%q", p.AffectedMembers)}
+		return []any{
+			p.Kind, p.Member, fmt.Sprint(p.Validators), p.OwnerKey, p.Parameter, p.Value, append([]types.ArchiveNode{}, p.ArchiveNodes...),
+			p.CreatorReason, p.Creator, fmt.Sprintf("%q", p.AffectedMembers),
+		}
 	}
 	proven := apitypes.DescribeProposal(&record.Proposal, c.config.Genesis.Decimals)
 	proven.Creator, proven.AffectedMembers = record.Creator, registry.ListAffectedMembers(record)

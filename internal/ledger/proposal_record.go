@@ -104,13 +104,16 @@ func (r *Registry) FindProposal(number uint64) *ProposalRecord {
 	return &r.Proposals[index]
 }
 
-// ListAffectedMembers returns the sorted names of the members whose keys, payments or stake proposal changes.
+// ListAffectedMembers returns the sorted names of the members whose keys, payments, stake or duties proposal changes.
 func (r *Registry) ListAffectedMembers(proposal *ProposalRecord) (names []string) {
 	if proposal.Member != "" {
 		return []string{proposal.Member}
 	}
 	for _, index := range proposal.Validators {
 		names = append(names, r.Validators[index].Member)
+	}
+	for _, node := range proposal.ArchiveNodes {
+		names = append(names, r.FindNodeMember(node.Node))
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

@@ -113,6 +113,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 		TreasuryAccountCount: treasury.AccountCount, TreasuryPaymentKeys: treasury.PaymentKeys, TreasuryRestrictions: treasury.Restrictions,
 		RetiredVoteKeys: l.listRetiredVoteKeys(exclusions, genesis.Validators),
 	}
+	genesis.ArchiveNodes = registry.exportArchiveNodes(genesis)
 	return genesis, nil
 }
 

@@ -27,8 +27,26 @@ type Auditor struct {
 	Scheme  bls.Scheme
 	// GenesisFiles is the directory of the genesis file. Only a successor network needs it.
 	GenesisFiles fs.FS
+	// FetchBlock, unless nil, supplies pruned blocks. CheckDirectory then replays from genesis.
+	FetchBlock BlockFetcher
 	// OnProgress, unless nil, is called after each block of CheckDirectory.
 	OnProgress func(height, tipHeight uint64)
+}
+
+// BlockFetcher returns the block of header, whose body it has checked.
+type BlockFetcher func(ctx context.Context, header *types.Header) (*types.Block, error)
+
+// ReadBlock returns the block at height from store, or from FetchBlock if it is pruned.
+func (a *Auditor) ReadBlock(ctx context.Context, store *blockstore.Store, height uint64) (*types.Block, error) {
+	block, err := store.ReadBlock(height)
+	if !errors.Is(err, blockstore.ErrPruned) || a.FetchBlock == nil {
+		return block, err
+	}
+	header, err := store.ReadHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return a.FetchBlock(ctx, header)
 }
 
 // Summary describes a history that passed every check.
@@ -61,7 +79,7 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 		return nil, err
 	}
 	state, err := a.openLedger(history)
-	if err == nil && history.PrunedHeight() > 0 {
+	if err == nil && history.PrunedHeight() > 0 && a.FetchBlock == nil {
 		err = restoreOldestSnapshot(history, state)
 	}
 	if err != nil {

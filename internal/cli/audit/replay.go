@@ -15,9 +15,10 @@ import (
 
 // replay is the state of one CheckDirectory.
 type replay struct {
-	history  *blockstore.Store
-	verifier *verify.Verifier
-	replayer *chain.Replayer
+	history   *blockstore.Store
+	readBlock func(height uint64) (*types.Block, error)
+	verifier  *verify.Verifier
+	replayer  *chain.Replayer
 	// balances are derived from entries alone.
 	balances balanceTable
 	summary  Summary
@@ -29,6 +30,7 @@ func (a *Auditor) replayHistory(ctx context.Context, history *blockstore.Store, 
 	if err != nil {
 		return nil, err
 	}
+	r.readBlock = func(height uint64) (*types.Block, error) { return a.ReadBlock(ctx, history, height) }
 	for height, tipHeight := uint64(1), history.Tip().Header.Height; height <= tipHeight; height++ {
 		if err := errors.Join(ctx.Err(), r.checkBlock(height)); err != nil {
 			return nil, fmt.Errorf("block %d: %w", height, err)
@@ -112,7 +114,7 @@ func (a *Auditor) newReplay(history *blockstore.Store, state *ledger.Ledger) (*r
 func (r *replay) checkBlock(height uint64) error {
 	readBlock, isReplayed := r.history.ReadBlockWithoutBody, height > r.summary.BaseHeight
 	if isReplayed {
-		readBlock = r.history.ReadBlock
+		readBlock = r.readBlock
 	}
 	block, err := readBlock(height)
 	if err != nil {

@@ -211,6 +211,9 @@ func (s *Source) readBlock(ctx context.Context, height uint64) (*types.Block, er
 			}
 		}
 	}
+	if s.FetchBlock != nil && height <= s.store.PrunedHeight() {
+		return s.ReadBlock(ctx, s.store, height)
+	}
 	return nil, err
 }
 
@@ -223,7 +226,8 @@ func (s *Source) readOwnBlock(ctx context.Context, height uint64) (*types.Block,
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w; an export needs a home that has this block, or its archive, which its config.toml names", err)
+		return nil, fmt.Errorf("%w; an export needs a home that has this block, or its archive, which its config.toml names, "+
+			"or for a pruned block --node with the URL of any running node", err)
 	}
 	return block, block.CheckBody()
 }

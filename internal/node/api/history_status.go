@@ -8,6 +8,7 @@ import (
 )
 
 func describeHistory(status history.Status) (described apitypes.HistoryStatus) {
+	described.PrunedHeight = status.PrunedHeight
 	if cause := status.MissingIDCause; cause != nil {
 		described.MissingIDs = &apitypes.MissingIDs{BlockCount: status.MissingIDBlockCount, Cause: cause.Error()}
 	}
@@ -24,7 +25,7 @@ func describeHistory(status history.Status) (described apitypes.HistoryStatus) {
 
 func (s metricSink) sendHistoryGauges(status apitypes.HistoryStatus) {
 	ids := cmp.Or(status.MissingIDs, new(apitypes.MissingIDs))
-	s.sendGauge("missing_id_blocks", "Blocks whose IDs neither the disk nor the archive has.", float64(ids.BlockCount))
+	s.sendGauge("missing_id_blocks", "Blocks of which the node lacks IDs that it must keep.", float64(ids.BlockCount))
 	remote := cmp.Or(status.Archive, new(apitypes.ArchiveStatus))
 	s.sendGauge("archive_failing", "1 if the last use of the archive has failed.", convertBool(remote.Error != ""))
 	s.sendGauge("archive_blocks", "Blocks that are archived and indexed.", float64(remote.BlockCount))

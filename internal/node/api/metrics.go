@@ -91,6 +91,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
 	sink.sendGauge("history_complete", "1 if no ID, index or archived block is missing.", convertBool(status.IsHistoryComplete))
 	sink.sendHistoryGauges(status.HistoryStatus)
+	sink.sendArchiveNodeGauges(status)
 	sink.sendDiagnosisMetrics(status)
 	sink.sendFencingGauges(status.Fencing)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))

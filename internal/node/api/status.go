@@ -110,6 +110,7 @@ func (s *Server) buildStatus() *apitypes.Status {
 		Time:                  s.config.Now().UTC(),
 		Version:               s.config.Version,
 	}
+	status.ArchiveNodes = s.describeArchiveNodes(&history, replica.NodeID)
 	s.addDiagnosis(status)
 	return status
 }

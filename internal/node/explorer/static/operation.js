@@ -16,6 +16,7 @@ function renderValue(name, value, genesis) {
   if (name === 'reason') return renderUserText(value);
   if (name === 'proposal_number') return renderLink('proposal', { number: value }, value);
   if (name === 'validators') return renderValidatorLinks(value);
+  if (name === 'archive_nodes') return value.map(({ node, failure_domain: domain }) => `#${node} in ${domain}`).join(', ');
   if (Array.isArray(value)) return value.map((element) => createElement('div', {}, renderValue(name, element, genesis)));
   return typeof value === 'object' ? renderOperation(value, genesis) : renderCode(value);
 }

@@ -57,9 +57,9 @@ export async function renderProposals(parameters) {
 }
 
 function renderContent(proposal) {
-  const { kind, member, validators, owner_key, parameter } = proposal;
+  const { kind, member, validators, owner_key, parameter, archive_nodes } = proposal;
   return renderCard('', renderFields({
-    ...describeOperation({ kind, member, validators, owner_key, parameter }),
+    ...describeOperation({ kind, member, validators, owner_key, parameter, archive_nodes }),
     Value: proposal.value && formatNumber(proposal.value),
     Reason: proposal.creator_reason ? renderUserText(proposal.creator_reason) : 'None given',
     Affects: proposal.affected_members && renderMemberLinks(proposal.affected_members),
