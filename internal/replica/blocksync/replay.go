@@ -183,6 +183,10 @@ func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
 	if r.stateSync.displacesReplay() {
 		maxCount = 1 // Replay continues slowly, so a false snapshot cannot stop it.
+		if resumeTime := r.progressTime + r.tuning.DisplacedReplayPause; len(r.ranges) == 0 && r.ctx.Elapsed() < resumeTime {
+			r.trigger.RunBy(resumeTime)
+			return nil
+		}
 	}
 	for ; index < maxCount && nextHeight <= claimedHeight && totalBytes < r.tuning.MaxReplayBytes; index++ {
 		if index == len(r.ranges) || r.ranges[index].heights.First > nextHeight {

@@ -12,11 +12,29 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// maxCachedChunks covers the parts that the peers of a common restore request at one time.
+const maxCachedChunks = 32
+
+type chunkKey struct{ snapshotHeight, index uint64 }
+
+// readChunk caches its results, because a chunk has one checksum and many parts.
+func (s *server) readChunk(key chunkKey) ([]byte, error) {
+	if chunk, isCached := s.chunks.Get(key); isCached && slices.Contains(s.store.ListSnapshots(), key.snapshotHeight) {
+		s.store.RenewSnapshotLease(key.snapshotHeight)
+		return chunk, nil
+	}
+	chunk, err := s.store.ReadSnapshotChunk(key.snapshotHeight, key.index)
+	if err == nil {
+		s.chunks.Add(key, chunk)
+	}
+	return chunk, err
+}
+
 func (s *server) readSnapshot(request *snapshotRequest) (codec.Value, error) {
 	if request.isProbe {
 		return s.readOffer(request)
 	}
-	chunk, err := s.store.ReadSnapshotChunk(request.snapshotHeight, request.partIndex/partsPerChunk)
+	chunk, err := s.readChunk(chunkKey{request.snapshotHeight, request.partIndex / partsPerChunk})
 	if err != nil {
 		return nil, err
 	}

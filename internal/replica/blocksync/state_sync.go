@@ -57,7 +57,10 @@ func (y *stateSync) observeHeader(header *types.Header) {
 func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	tip, now := y.chain.Finality().Header, y.ctx.Elapsed()
 	request := &snapshotRequest{isProbe: true, tipHeight: tip.Height, pathHeight: y.getCheckpointHeight()}
-	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled()
+	// A short gap of large blocks can contain a snapshot too.
+	lastSnapshotHeight := max(claimedHeight-claimedHeight%y.SnapshotIntervalBlocks, tip.Height)
+	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled() ||
+		y.estimateReplayBytes(lastSnapshotHeight, 0) > 0
 	if d := y.download; d != nil {
 		// A download can start while a restarted node has only its first connections.
 		request.snapshotHeight = d.offer.getHeight()
@@ -211,13 +214,20 @@ func (y *stateSync) selectOffer(groups []*offerGroup) *offerGroup {
 	})
 }
 
-// estimateSavedBytes compares replay up to the offer with its download. A
-// snapshot also leaves the history incomplete for a while, which is charged as
-// the replay of one longest snapshot interval of empty blocks.
+// estimateSavedBytes compares replay up to the offer with its download.
 func (y *stateSync) estimateSavedBytes(offer *snapshotOffer) float64 {
-	itemCount := max(uint32(y.averageItemCount), offer.manifest.Finality.Header.OutcomeCount)
+	snapshotBytes := float64(len(offer.partHashes) * snapshotPartBytes)
+	return y.estimateReplayBytes(offer.getHeight(), offer.manifest.Finality.Header.OutcomeCount) - snapshotBytes
+}
+
+// estimateReplayBytes returns what replay through lastHeight costs beyond the fixed cost of a snapshot: its probe,
+// proof and installation, which are charged as the replay of one longest snapshot interval of empty blocks.
+func (y *stateSync) estimateReplayBytes(lastHeight uint64, minItemCount uint32) float64 {
+	itemCount := max(uint32(y.averageItemCount), minItemCount)
+	if y.provenHeader != nil && y.provenHeader.Height >= y.getTipHeight() {
+		itemCount = max(itemCount, y.provenHeader.OutcomeCount) // A restored node's own blocks say nothing about the gap.
+	}
 	blockBytes := float64(blockCostBytes + blockbody.EstimateBatchBytes(itemCount))
 	fixedBytes := float64(maxSnapshotIntervals * y.SnapshotIntervalBlocks * blockCostBytes)
-	snapshotBytes := float64(len(offer.partHashes) * snapshotPartBytes)
-	return float64(offer.getHeight()-y.getTipHeight())*blockBytes - fixedBytes - snapshotBytes
+	return float64(lastHeight-y.getTipHeight())*blockBytes - fixedBytes
 }

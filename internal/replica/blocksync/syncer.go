@@ -7,6 +7,8 @@ import (
 	"io"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -85,6 +87,8 @@ type Syncer struct {
 	maintenance                maintenance
 	isHalted, isUpdatingProver bool
 	provenHeader               *types.Header
+	// chunks are the last served ones of snapshots. The cache is safe for concurrent use.
+	chunks *lru.Cache[chunkKey, []byte]
 }
 
 // New registers the request handlers.
@@ -100,6 +104,7 @@ func New(ctx *loop.Context, d Dependencies) *Syncer {
 	s.replay, s.stateSync, s.backfill = newReplay(s), newStateSync(s), newBackfill(s)
 	s.snapshots = snapshotSchedule{Syncer: s, startHeight: s.store.Tip().Header.Height}
 	s.maintenance = maintenance{Syncer: s}
+	s.chunks, _ = lru.New[chunkKey, []byte](maxCachedChunks) // Only a size below 1 fails.
 	startServer(s)
 	return s
 }
@@ -192,6 +197,7 @@ func (s *Syncer) isReliable(peer wire.Peer) bool {
 
 // HandleTick must be called once per slot.
 func (s *Syncer) HandleTick() {
+	s.chunks.RemoveOldest()
 	s.replay.handleTick()
 	s.stateSync.advanceDownload()
 	s.updateProver()

@@ -67,6 +67,8 @@ type Fetch struct {
 	EarlyBatchLifetime time.Duration
 	// ReplayStallTimeout without progress of replay makes any newer snapshot worthwhile.
 	ReplayStallTimeout time.Duration
+	// DisplacedReplayPause separates the ranges that are replayed while a cheaper snapshot needs the same sources and cores.
+	DisplacedReplayPause time.Duration
 
 	// MaxOfferCount peers are asked for their snapshots, at most once per OfferInterval. The node
 	// waits for OfferWait before it chooses among some of the answers.
@@ -131,6 +133,8 @@ func newFetch(slot time.Duration) Fetch {
 		MaxEarlyBatchBytes: 128 << 20,
 		EarlyBatchLifetime: 48 * slot,
 		ReplayStallTimeout: 2 * slot,
+
+		DisplacedReplayPause: 4 * slot,
 
 		MaxOfferCount:        16,
 		OfferInterval:        2 * slot,
