@@ -16,7 +16,7 @@ const (
 	ArchiveNodeLate ArchiveNodeState = "late"
 	// ArchiveNodeIncomplete has an attestation that lacks older blocks, which other nodes may have pruned.
 	ArchiveNodeIncomplete ArchiveNodeState = "incomplete"
-	// ArchiveNodeExited has left the network. It counts as lost until a proposal replaces it.
+	// ArchiveNodeExited has left the network. It counts as lost until it is replaced.
 	ArchiveNodeExited ArchiveNodeState = "exited"
 )
 
@@ -39,7 +39,7 @@ type ArchiveNode struct {
 // ArchiveNodeList describes the ledger's archive nodes.
 type ArchiveNodeList struct {
 	Nodes []ArchiveNode `json:"nodes"`
-	// NextNodes is the list of an enacted proposal, until RequiredStoreCount of it have attested every pruned block.
+	// NextNodes replace Nodes once enough of them have attested every block that may be pruned.
 	NextNodes []ArchiveNode `json:"next_nodes,omitempty"`
 	// RequiredStoreCount different stores of Nodes must attest a block before any node deletes it.
 	RequiredStoreCount int `json:"required_store_count"`

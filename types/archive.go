@@ -16,7 +16,7 @@ const (
 	// MaxArchiveNodes bounds a list of archive nodes.
 	MaxArchiveNodes = 15
 	// MinArchiveCopies is the least length of a list that a proposal or a genesis file sets, and the least
-	// number of stores that must have a block before it is pruned, if that many members have validators.
+	// number of stores that must have a block before it is pruned, unless the list is shorter.
 	MinArchiveCopies = 3
 	// DefaultArchiveNodeCount bounds the list that a network gets if its genesis names none.
 	DefaultArchiveNodeCount = 5
@@ -83,15 +83,15 @@ func ValidateArchiveNodes(nodes []ArchiveNode) error {
 	return nil
 }
 
-// SelectLargestValidators returns the largest validator of each of up to maxCount members in set,
-// by descending stake and then by index.
-func SelectLargestValidators(set *ValidatorSet, findMember func(NodeID) string, maxCount int) (nodes []ArchiveNode) {
+// CompleteArchiveNodes appends to nodes the largest validators of further members in set, by descending
+// stake and then by index, until there are DefaultArchiveNodeCount.
+func CompleteArchiveNodes(nodes []ArchiveNode, set *ValidatorSet, findMember func(NodeID) string) []ArchiveNode {
 	validators := slices.Clone(set.Validators())
 	slices.SortStableFunc(validators, func(left, right Validator) int { return cmp.Compare(right.Stake, left.Stake) })
-	var members []string
 	for _, validator := range validators {
-		if member := findMember(validator.Index); len(nodes) < maxCount && !slices.Contains(members, member) {
-			members, nodes = append(members, member), append(nodes, ArchiveNode{Node: validator.Index})
+		hasSameMember := func(node ArchiveNode) bool { return findMember(node.Node) == findMember(validator.Index) }
+		if len(nodes) < DefaultArchiveNodeCount && !slices.ContainsFunc(nodes, hasSameMember) {
+			nodes = append(nodes, ArchiveNode{Node: validator.Index})
 		}
 	}
 	return nodes
@@ -102,7 +102,7 @@ func (g *Genesis) ListArchiveNodes() []ArchiveNode {
 	if len(g.ArchiveNodes) > 0 {
 		return g.ArchiveNodes
 	}
-	return SelectLargestValidators(g.ValidatorSet(), g.FindNodeMember, DefaultArchiveNodeCount)
+	return CompleteArchiveNodes(nil, g.ValidatorSet(), g.FindNodeMember)
 }
 
 // FindNodeMember returns the member of the validator or observer with id, or "".

@@ -53,10 +53,6 @@ func (a *app) printArchiveNodeProblems(list *apitypes.ArchiveNodeList) {
 			a.printLine("Archive node %d of %s does not serve what it attests: %s", node.Node, node.Member, node.SampleError)
 		}
 	}
-	if len(list.Nodes) < list.RequiredStoreCount {
-		a.printLine("The network has outgrown its %d archive nodes, so no node prunes until a proposal names %d or more.",
-			len(list.Nodes), list.RequiredStoreCount)
-	}
 	if list.DominantDomain != "" {
 		a.printLine("Half or more of the archive nodes are in the failure domain %q.", list.DominantDomain)
 	}

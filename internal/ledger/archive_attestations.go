@@ -87,12 +87,8 @@ func (a *ArchiveState) GetArchivedRange() (firstHeight, lastHeight uint64) {
 }
 
 // CountRequiredStores returns the number of different stores of nodes that must have a block before it is pruned.
-// The default list of a network that has grown from one or two members is too short for it.
-func (r *Registry) CountRequiredStores(nodes []types.ArchiveNode) int {
-	if len(nodes) >= types.MinArchiveCopies {
-		return max(len(nodes)/2+1, types.MinArchiveCopies)
-	}
-	return max(len(nodes), len(types.SelectLargestValidators(r.Set, r.FindNodeMember, types.MinArchiveCopies)))
+func CountRequiredStores(nodes []types.ArchiveNode) int {
+	return min(max(len(nodes)/2+1, types.MinArchiveCopies), len(nodes))
 }
 
 // GetPrunableHeight returns the last height of the blocks from firstHeight on that enough stores of
@@ -120,9 +116,9 @@ func (r *Registry) findAttestedHeight(
 			stores, lastHeights = append(stores, record.Store), append(lastHeights, record.LastHeight)
 		}
 	}
-	if len(stores) == 0 || len(stores) < r.CountRequiredStores(nodes) {
+	if len(stores) == 0 || len(stores) < CountRequiredStores(nodes) {
 		return 0, false
 	}
 	slices.Sort(lastHeights)
-	return lastHeights[len(lastHeights)-r.CountRequiredStores(nodes)], true
+	return lastHeights[len(lastHeights)-CountRequiredStores(nodes)], true
 }

@@ -11,7 +11,7 @@ import (
 type ArchiveState struct {
 	// ArchiveNodes belong to different members. A node that has left the mesh stays listed, and counts as lost.
 	ArchiveNodes []types.ArchiveNode
-	// NextArchiveNodes is the list of an enacted proposal until it has attested all that may be pruned, or nil.
+	// NextArchiveNodes replaces ArchiveNodes once it has attested all that may be pruned. It is usually empty.
 	NextArchiveNodes []types.ArchiveNode
 	// archiveRecords has the latest attestation of each node of either list. It changes without a new Revision.
 	archiveRecords []ArchiveRecord
@@ -79,8 +79,25 @@ func (r *Registry) FindActingNode(id types.NodeID) (Node, bool) {
 // startArchiveNodes sets the first list, at genesis or in the first block with Rules.HasArchiveNodes.
 func (r *Registry) startArchiveNodes(genesis *types.Genesis) {
 	if r.ArchiveNodes = genesis.ArchiveNodes; len(r.ArchiveNodes) == 0 {
-		r.ArchiveNodes = types.SelectLargestValidators(r.Set, r.FindNodeMember, types.DefaultArchiveNodeCount)
+		r.ArchiveNodes = types.CompleteArchiveNodes(nil, r.Set, r.FindNodeMember)
 	}
+}
+
+// renewDefaultArchiveNodes follows a change of Set, until a proposal or the genesis has named a list. Otherwise a
+// network would lose its archive nodes with its founders, or depend on the first for ever.
+func (r *Registry) renewDefaultArchiveNodes() {
+	latest := r.ArchiveNodes
+	if len(r.NextArchiveNodes) > 0 {
+		latest = r.NextArchiveNodes
+	}
+	if len(latest) == 0 || latest[0].FailureDomain != "" {
+		return
+	}
+	remaining := slices.DeleteFunc(slices.Clone(latest), func(node types.ArchiveNode) bool { return r.Set.Find(node.Node) == nil })
+	if r.NextArchiveNodes = types.CompleteArchiveNodes(remaining, r.Set, r.FindNodeMember); slices.Equal(r.NextArchiveNodes, r.ArchiveNodes) {
+		r.NextArchiveNodes = nil
+	}
+	r.dropUnlistedArchiveRecords()
 }
 
 // planArchiveNodes checks the list of a set-archive-nodes proposal.

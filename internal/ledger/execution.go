@@ -270,6 +270,9 @@ func (e *Execution) finishState() error {
 	if err := registry.updateSet(e.endsEra); err != nil {
 		return err
 	}
+	if registry.Set != e.base.registry.Set {
+		registry.renewDefaultArchiveNodes()
+	}
 	registry.finishEdit()
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestNodeWithDefaultSettingsOutlastsAFullDisk(t *testing.T) {
-	knownissue.ExpectFailure(t, "Nodes with equal disks fill them at about the same time.", "exited: .*no space left", func(t *testing.T) {
+	knownissue.ExpectFailure(t, "A node stops when its disk is full.", "exited: .*no space left", func(t *testing.T) {
 		network := nodetest.CreateNetwork(t, "1")
 		var isFull atomic.Bool
 		waitForExit := network.StartNode(t.Context(), t, 0, node.Options{FS: inject.NewFillableDisk(vfs.Default, isFull.Load)})

@@ -23,7 +23,7 @@ func (s *Server) describeArchiveNodes(status *history.Status, self *types.NodeID
 	}
 	_, archivedHeight := registry.GetArchivedRange()
 	list := &apitypes.ArchiveNodeList{
-		RequiredStoreCount: registry.CountRequiredStores(registry.ArchiveNodes),
+		RequiredStoreCount: ledger.CountRequiredStores(registry.ArchiveNodes),
 		AttestedHeight:     registry.GetPrunableHeight(max(archivedHeight, 1), registry.Slot),
 		IsOwnNodeListed:    self != nil && registry.MustKeepHistory(*self),
 	}
