@@ -103,6 +103,7 @@ func startPruningNode(
 func TestMissingIDsAreDiagnosed(t *testing.T) {
 	t.Parallel()
 	network := nodetest.CreateNetwork(t, "1")
+	network.Homes[0].Config.Archive = t.TempDir()
 	var prunedHeight atomic.Uint64
 	ctx, stop := context.WithCancel(t.Context())
 	waitForExit := startPruningNode(ctx, t, network, &prunedHeight)
@@ -116,6 +117,7 @@ func TestMissingIDsAreDiagnosed(t *testing.T) {
 	stop()
 	testnet.Must(0, waitForExit())
 	testnet.Must(0, os.RemoveAll(filepath.Join(network.Homes[0].DataDirectory(), home.HistoryDirectory)))
+	network.Homes[0].Config.Archive = ""
 	startPruningNode(t.Context(), t, network, &prunedHeight)
 	checkDiagnosis(t, network, []string{"MarrowIDsMissing", "MarrowNotReady", "MarrowRefusingPayments"},
 		`NOT READY: the node lacks the IDs .* \d+ blocks remain`,

@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/storage/archivenet/archivenettest"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -58,7 +59,9 @@ func (n *prunedNode) openFiles() types.Hash {
 	n.blocks = testnet.Must(blockstore.Open(n.fs, "blocks", n.Genesis))
 	state := testnet.Must(ledger.New(n.Genesis, n.Scheme))
 	testnet.Must(chain.Open(looptest.NewNetwork(1, n.Genesis, n.Scheme).AddNode(0).Context, n.blocks, state, func() {}))
-	n.index = testnet.Must(history.Open(n.fs, "history", n.Genesis, n.blocks, state, history.Options{Retention: blockstore.MinRetention}))
+	n.index = testnet.Must(history.Open(n.fs, "history", n.Genesis, n.blocks, state, history.Options{
+		Retention: blockstore.MinRetention, Network: archivenettest.Unattested{},
+	}))
 	return state.Snapshot().Root
 }
 

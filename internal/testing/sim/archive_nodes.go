@@ -4,12 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/archivenet"
+	"marlowe.example/marrow/internal/storage/archivenet/archivenettest"
 	historyindex "marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -35,27 +35,15 @@ func (p *process) getTransportKey() types.PublicKey { return p.cluster.FindTrans
 
 func (p *process) newArchiveNetwork() historyindex.Network {
 	r := p.replica
-	client := archivenet.NewClient(archivenet.Config{
+	if p.host.storage.PrunesUnattested {
+		return archivenettest.Unattested{}
+	}
+	return archivenet.NewClient(archivenet.Config{
 		GetRegistry: r.Ledger.Registry, TransportKey: p.getTransportKey(), HasVoteKey: !p.host.storage.DropsArchivedIDs,
 		GetSlot:  func() uint64 { return p.cluster.Genesis.LastEndedSlot(r.Context.Now()) },
 		CallNode: p.callArchiveNode, Random: rand.New(rand.NewPCG(p.peer.Instance, 1)),
 	})
-	if p.host.storage.PrunesUnattested {
-		return unattestedNetwork{client}
-	}
-	return client
 }
-
-// unattestedNetwork implements Storage.PrunesUnattested.
-type unattestedNetwork struct{ *archivenet.Client }
-
-func (unattestedNetwork) GetRole() archivenet.Role {
-	role := archivenet.NoRole
-	role.HasArchiveNodes, role.MustKeepAllIDs = true, true
-	return role
-}
-
-func (unattestedNetwork) GetPrunableHeight(uint64) uint64 { return math.MaxUint32 }
 
 // callArchiveNode is archivenet.Config.CallNode. The index blocks, so connected hosts answer with no delay.
 func (p *process) callArchiveNode(_ context.Context, node types.NodeID, request []byte) []byte {
