@@ -13,7 +13,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// generateBlocks yields blocks that use the IDs from first to end, which is exclusive. Most odd ones are secondary IDs.
+// generateBlocks yields blocks that use the IDs from first to end, which is exclusive. Every fourth is a secondary ID.
 func generateBlocks(first, end int) iter.Seq2[*types.Block, error] {
 	return func(yield func(*types.Block, error) bool) {
 		account := types.Account{Member: "acme"}
@@ -22,7 +22,7 @@ func generateBlocks(first, end int) iter.Seq2[*types.Block, error] {
 			// An unused secondary ID must not change the export.
 			transfer.SecondaryIDs[0] = "unused"
 			results := types.Results{Outcomes: []types.Outcome{types.OutcomeInsufficientFunds, types.OutcomeSecondaryIDUnused}}
-			if id%2 == 0 && id+1 < end {
+			if id%4 == 0 && id+1 < end {
 				id++
 				transfer.SecondaryIDs[0], results.Outcomes = fmt.Sprint(id), []types.Outcome{types.OutcomeSettled, types.OutcomeSecondaryIDUsed}
 			}
