@@ -16,21 +16,28 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Each layer imports only the layers before it: base, ledger, storage, replica, node, payment, cli, testing.
+      # Each layer imports only the layers before it: base, format, ledger, storage, replica, node, payment, cli, testing.
       # Tests and their fixtures (packages named *test) are exempt.
       rules:
         public:
           files: ["**/types/*.go", "**/apitypes/*.go", "**/verify/*.go", "**/client/*.go", "!$test", "!**/*test/*.go"]
           deny:
-            - { pkg: marlowe.example/marrow/internal/ledger, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/storage, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/replica, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/node, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/payment, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/cli, desc: public packages use only base }
-            - { pkg: marlowe.example/marrow/internal/testing, desc: public packages use only base }
+            - { pkg: marlowe.example/marrow/internal/ledger, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/storage, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/replica, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/node, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/payment, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/cli, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/testing, desc: public packages use only base and format }
         base:
           files: ["**/internal/base/**", "!$test", "!**/*test/*.go"]
+          deny:
+            - { pkg: marlowe.example/marrow/types, desc: the public packages import base }
+            - { pkg: marlowe.example/marrow/apitypes, desc: the public packages import base }
+            - { pkg: marlowe.example/marrow/verify, desc: the public packages import base }
+            - { pkg: marlowe.example/marrow/internal/format, desc: a later layer }
+        base-and-format:
+          files: ["**/internal/base/**", "**/internal/format/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/ledger, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/storage, desc: a later layer }

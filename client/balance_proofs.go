@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 

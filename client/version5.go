@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 

@@ -44,7 +44,7 @@ Accounts beyond the balance index 2^30 - 65,536 have no count. That takes over 1
 A proof has up to twice the deltas: 6 MB at 4,000 transfers/s, by calculation. A snapshot has 8 more bytes per account on pages with an entry.
 The read of an old balance verifies up to 1,024 more entries, and waits up to 10 s for a hung archive.
 
-The client no longer imports the ledger. `internal/base/stateproof` has the shared layout, and decodes the leading fields of the manifest and the registry. Every ledger fixture checks it against the blocks.
+The client no longer imports the ledger. `internal/format/stateproof` has the shared layout, and decodes the leading fields of the manifest and the registry. Every ledger fixture checks it against the blocks.
 
 **Tests.** `TestStatementWithoutEntriesThatCancelOutFails`, `TestFalseOldOpeningBalanceIsRefused`, `TestFalseOldBalanceWithAnOmittedLaterEntryIsRefused` and `TestResumedWatchWithAnOmittedOldEntryFails` were expected failures.
 New are `TestEntryCountsStartWithTheUpgrade`, `TestFalseBulkBalanceIsRefused` and `TestBalanceProofVerifiesInEachVersion`. `TestFalseOldBalanceWithoutCountedEntriesIsRefused` and

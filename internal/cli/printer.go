@@ -12,7 +12,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/safetext"
-	"marlowe.example/marrow/internal/base/statementcsv"
+	"marlowe.example/marrow/internal/format/statementcsv"
 )
 
 const (

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 

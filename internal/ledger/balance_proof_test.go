@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"

@@ -6,7 +6,7 @@ import (
 	"unsafe"
 
 	"marlowe.example/marrow/internal/base/cacheline"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"marlowe.example/marrow/internal/base/assert"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 )
 
 // assertInvariants stops the process before it can vote for a block that has created or

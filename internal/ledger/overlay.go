@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"marlowe.example/marrow/internal/base/cacheline"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/base/stateproof"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 

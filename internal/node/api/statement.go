@@ -10,7 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/base/statementcsv"
+	"marlowe.example/marrow/internal/format/statementcsv"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
