@@ -41,12 +41,6 @@ func (c *Client) GetProtocol(ctx context.Context) (*Protocol, error) {
 // again until then. It then reports the status unknown, because it can prove the absence
 // of an ID only for the 5 minutes before the deadline, and approvals last for days.
 func (c *Client) ExecuteApproved(ctx context.Context, transaction *types.Transaction) ([]Outcome, error) {
-	return c.ExecuteApprovedUntil(ctx, transaction, time.Time{})
-}
-
-// ExecuteApprovedUntil is ExecuteApproved with transactions that expire no later than maxExpiry, unless that is zero.
-// It returns ErrMaxExpiry only if each of those has expired.
-func (c *Client) ExecuteApprovedUntil(ctx context.Context, transaction *types.Transaction, maxExpiry time.Time) ([]Outcome, error) {
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
@@ -61,7 +55,7 @@ func (c *Client) ExecuteApprovedUntil(ctx context.Context, transaction *types.Tr
 	attempt, deadline := *transaction, transaction.Approvals.Deadline
 	var outcomes []Outcome
 	for {
-		expiry, err := c.selectExpiryUntil(ctx, maxExpiry)
+		expiry, err := c.selectExpiry(ctx)
 		if err != nil {
 			return markExpiredUnknown(outcomes), err
 		}

@@ -5,21 +5,12 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/types"
 )
-
-// minLifetime is the shortest lifetime of a transaction that ExecuteUntil signs.
-const minLifetime = time.Minute
-
-// ErrMaxExpiry reports that a transaction was not signed, because maxExpiry was too close.
-var ErrMaxExpiry = errors.New("a transaction would expire too soon")
 
 // Execute signs transaction, submits it and waits for its outcomes. A zero Expiry
 // becomes DefaultLifetime from now, or from the latest block time if that is ahead
@@ -42,31 +33,6 @@ func (c *Client) Execute(ctx context.Context, key crypto.Signer, transaction *ty
 	return c.executeInNetworkFormat(ctx, key, &signed)
 }
 
-// ExecuteUntil is Execute with the default expiry or maxExpiry, whichever is earlier. A zero maxExpiry has no effect.
-func (c *Client) ExecuteUntil(ctx context.Context, key crypto.Signer, transaction *types.Transaction, maxExpiry time.Time) ([]Outcome, error) {
-	limited := *transaction
-	if !maxExpiry.IsZero() {
-		var err error
-		if limited.Expiry, err = c.selectExpiryUntil(ctx, maxExpiry); err != nil {
-			return nil, err
-		}
-	}
-	return c.Execute(ctx, key, &limited)
-}
-
-// selectExpiryUntil is selectExpiry with a result no later than maxExpiry, unless that is zero.
-func (c *Client) selectExpiryUntil(ctx context.Context, maxExpiry time.Time) (time.Time, error) {
-	expiry, err := c.selectExpiry(ctx)
-	if err != nil || maxExpiry.IsZero() {
-		return expiry, err
-	}
-	excess := max(expiry.Sub(maxExpiry), 0)
-	if excess > DefaultLifetime-minLifetime {
-		return time.Time{}, fmt.Errorf("%w: maxExpiry is %s", ErrMaxExpiry, maxExpiry.UTC().Format(time.RFC3339))
-	}
-	return expiry.Add(-excess), nil
-}
-
 // ExecuteSigned is Execute for a transaction that is already signed.
 func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outcome, error) {
 	switch results, err := c.SubmitAndWait(ctx, transaction); {
@@ -86,14 +52,6 @@ func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outco
 // SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
 // one call at a time. key must be safe for concurrent use.
 func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
-	return c.PayUntil(ctx, key, transfers, time.Time{}, onProgress)
-}
-
-// PayUntil is Pay with transactions that expire no later than maxExpiry, unless that is zero.
-// It returns ErrMaxExpiry only if every transfer that it has signed is final.
-func (c *Client) PayUntil(
-	ctx context.Context, key crypto.Signer, transfers []types.Transfer, maxExpiry time.Time, onProgress func(finishedCount int),
-) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index]
@@ -112,17 +70,10 @@ func (c *Client) PayUntil(
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChunks * maxChunkTransfers / types.MaxTransfersPerTransaction)
 	var progressMutex sync.Mutex
-	var expiryErr atomic.Pointer[error]
 	finishedCount := 0
 	for _, chunk := range chunks {
 		group.Go(func() error {
-			err := c.payChunk(ctx, key, transfers, maxExpiry, outcomes, chunk)
-			if errors.Is(err, ErrMaxExpiry) && !slices.ContainsFunc(chunk, func(index int) bool { return outcomes[index].IsPartialRepeat }) {
-				expiryErr.Store(&err)
-				return nil
-			} else if errors.Is(err, ErrMaxExpiry) {
-				return errPartialRepeat
-			}
+			err := c.payChunk(ctx, key, transfers, outcomes, chunk)
 			if err == nil && onProgress != nil {
 				progressMutex.Lock()
 				defer progressMutex.Unlock()
@@ -132,21 +83,18 @@ func (c *Client) PayUntil(
 			return err
 		})
 	}
-	if err = group.Wait(); err == nil && expiryErr.Load() != nil {
-		err = *expiryErr.Load()
-	}
-	return outcomes, err
+	return outcomes, group.Wait()
 }
 
 // payChunk sets the outcomes at indexes. When only some of the IDs have
 // outcomes, it signs the others again as a new transaction.
-func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []types.Transfer, maxExpiry time.Time, outcomes []Outcome, indexes []int) error {
+func (c *Client) payChunk(ctx context.Context, key crypto.Signer, transfers []types.Transfer, outcomes []Outcome, indexes []int) error {
 	for len(indexes) > 0 {
 		transaction := types.Transaction{Member: transfers[0].From.Member, Transfers: make([]types.Transfer, len(indexes))}
 		for position, index := range indexes {
 			transaction.Transfers[position] = transfers[index]
 		}
-		answers, err := c.ExecuteUntil(ctx, key, &transaction, maxExpiry)
+		answers, err := c.Execute(ctx, key, &transaction)
 		var remaining []int
 		for position, answer := range answers {
 			if answer.NeedsNewTransaction() {

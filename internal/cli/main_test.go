@@ -2,9 +2,11 @@ package cli
 
 import (
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 func TestMain(m *testing.M) {
@@ -12,4 +14,11 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(stateDirectory)
 	testnet.Must(0, os.Setenv("XDG_STATE_HOME", stateDirectory))
 	m.Run()
+}
+
+var networkCount atomic.Uint64
+
+// makeGenesisUnique keeps parallel tests from sharing files in the state directory, which are named by the genesis hash.
+func makeGenesisUnique(genesis *types.Genesis) {
+	genesis.TreasuryBalance += networkCount.Add(1)
 }

@@ -26,6 +26,7 @@ import (
 // newPayingFixture finalizes earlier, and returns the flags of "marrow pay".
 func newPayingFixture(t *testing.T, earlier ...types.Transfer) (f *reportingFixture, flags string) {
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Currency = "EUR"
 	})
 	if len(earlier) > 0 {
@@ -51,6 +52,7 @@ func (f *reportingFixture) requirePaidAmount(expected uint64) {
 
 func newFixtureStartingAt(t *testing.T, start time.Time) *reportingFixture {
 	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Time = "EUR", start.Truncate(time.Second).UTC()
 	}})
 	return &reportingFixture{t, network, network.AddNode(apitest.Options{})}

@@ -12,6 +12,7 @@ import (
 // newReleasedFixture settles operations of member 1 under version, and then continues with this release.
 func newReleasedFixture(t *testing.T, version types.ProtocolVersion, operations ...types.Operation) (f *reportingFixture, keyFlag string) {
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Version = uint32(version)
 	})
 	f.network.SetBlockVersion(version)

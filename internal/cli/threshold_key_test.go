@@ -66,6 +66,7 @@ func newThresholdPayeeFixture(t *testing.T, combineFlags ...string) (f *reportin
 		}
 	}
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
+		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Members[1].OwnerKey = "EUR", key.PublicKey()
 	})
 	f.network.FinalizeBlockAfter(time.Hour, nil)

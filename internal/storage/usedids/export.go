@@ -25,22 +25,13 @@ func Export(
 	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error], inherited *Set,
 	otherIDs ...types.IDDigest,
 ) (types.Hash, error) {
-	return ExportWithMarkers(ctx, fs, path, blocks, nil, inherited, otherIDs...)
-}
-
-// ExportWithMarkers is Export with the further IDs that listMarkers, unless nil, returns for each item of blocks.
-func ExportWithMarkers(
-	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error],
-	listMarkers func(*types.BlockItem) []types.IDDigest, inherited *Set, otherIDs ...types.IDDigest,
-) (types.Hash, error) {
-	return exporter{ctx, fs, defaultIDsPerRun, listMarkers}.exportIDs(path, blocks, inherited, otherIDs...)
+	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited, otherIDs...)
 }
 
 type exporter struct {
-	ctx         context.Context
-	fs          vfs.FS
-	idsPerRun   int
-	listMarkers func(*types.BlockItem) []types.IDDigest
+	ctx       context.Context
+	fs        vfs.FS
+	idsPerRun int
 }
 
 func (e exporter) exportIDs(
@@ -98,11 +89,6 @@ func (e exporter) writeRuns(
 		for item := range block.Items() {
 			if item.Outcome == types.OutcomeSecondaryIDUnused {
 				continue
-			}
-			if e.listMarkers != nil {
-				for _, digest := range e.listMarkers(&item) {
-					rows = append(rows, newRow(digest))
-				}
 			}
 			if rows = append(rows, newRow(item.Digest())); len(rows) >= e.idsPerRun {
 				writeRun()

@@ -1,0 +1,8 @@
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
+<GrpHdr><MsgId>pain-InstrId</MsgId><CreDtTm>2026-01-05T09:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+<PmtInf><PmtInfId>batch</PmtInfId><PmtMtd>TRF</PmtMtd><ReqdExctnDt><Dt>2026-01-05</Dt></ReqdExctnDt>
+<DbtrAcct><Id><IBAN>DE07512108001245126162</IBAN></Id></DbtrAcct>
+<CdtTrfTxInf><PmtId><InstrId>instruction-1</InstrId><EndToEndId>NOTPROVIDED</EndToEndId></PmtId>
+<Amt><InstdAmt Ccy="EUR">15.00</InstdAmt></Amt>
+<CdtrAcct><Id><IBAN>DE02120300000000202051</IBAN></Id></CdtrAcct><RmtInf><Ustrd>Rent</Ustrd></RmtInf></CdtTrfTxInf>
+</PmtInf></CstmrCdtTrfInitn></Document>
