@@ -31,5 +31,5 @@ func (p *Pool) queueNewEntries() {
 			p.queueEntry(added)
 		}
 	}
-	p.unchecked = nil
+	p.unchecked, p.uncheckedBytes = nil, 0
 }

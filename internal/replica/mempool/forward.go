@@ -53,7 +53,8 @@ type forwarding struct {
 	takenCount  int
 
 	// unchecked are the new transactions, until queueNewEntries has seen them.
-	unchecked []*entry
+	unchecked      []*entry
+	uncheckedBytes int
 
 	// refused are the entries with isRefused.
 	refused []*entry
@@ -95,7 +96,8 @@ func (p *Pool) scheduleForwarding() {
 	if disseminator != p.turn.Leader {
 		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
 	}
-	delay, remaining := p.tuning.CollectionDelay, getTimeUntilSeal(p.ctx, p.peers, p.turn)-pathDelay-margin
+	remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - margin
+	delay := p.getCollectionDelay(remaining)
 	// What needs no other keeper can still follow in a later message.
 	if attestationDelay := p.keepers.EstimateDelay(); remaining >= attestationDelay {
 		remaining -= attestationDelay
@@ -107,6 +109,21 @@ func (p *Pool) scheduleForwarding() {
 		delay = remaining
 	}
 	p.sendTimer.RunBy(p.ctx.Elapsed() + delay)
+}
+
+// hasFewUnchecked reports whether an attestation would add much to the new transactions.
+func (p *Pool) hasFewUnchecked() bool { return p.uncheckedBytes < p.tuning.BundleBytes/2 }
+
+// getCollectionDelay gives a few transactions half of the time that remains until the last message of
+// the slot, since each message costs every validator an attestation. The other half is for a retry.
+func (p *Pool) getCollectionDelay(remaining time.Duration) time.Duration {
+	if !p.hasFewUnchecked() || !p.turn.GetNextRules().HasKeepers {
+		return p.tuning.CollectionDelay
+	}
+	if remaining < 0 && remaining > -p.ctx.Slot/4 {
+		remaining += p.ctx.Slot // The next view has yet to start.
+	}
+	return max(min(remaining, p.ctx.Slot)/2, p.tuning.CollectionDelay)
 }
 
 // takeUnsent returns the next transaction to forward, or nil.

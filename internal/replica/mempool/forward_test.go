@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -210,5 +211,34 @@ func TestBundleThatAHealthyDisseminatorLosesGoesToNoFurtherOne(t *testing.T) {
 	n.checkAdd(t, c.signTransfers(0, 1), nil)
 	if c.checkItemCounts(t, 1); forwardedCount != 1 {
 		t.Errorf("the bundle went to %d other nodes, expected 1", forwardedCount)
+	}
+}
+
+// With 640 validators at 4,000 transfers per second, each gets about 12 per slot.
+func TestFewTransactionsShareAttestationsAndMissNoBlock(t *testing.T) {
+	const transferCount, maxMessageCount = 12, 4
+	c := newCluster(nil)
+	n, messageCount := c.getIngress(1), 0
+	c.Filter = func(m *looptest.Message) bool {
+		if m.Kind == wire.KindTransactions {
+			messageCount++
+		}
+		return true
+	}
+	for index := range time.Duration(transferCount) {
+		c.Schedule(index*c.slot/(transferCount+2), func() { n.checkAdd(t, c.signTransfers(int(n.Peer.Node), 1), nil) })
+	}
+	if c.checkItemCounts(t, transferCount); messageCount > maxMessageCount {
+		t.Errorf("the node has sent %d messages, expected at most %d", messageCount, maxMessageCount)
+	}
+}
+
+func TestLargeSubmissionEndsTheLongerCollection(t *testing.T) {
+	c := newCluster(nil)
+	n := c.getIngress(1)
+	n.checkAdd(t, c.signTransfers(int(n.Peer.Node), 1), nil)
+	n.checkAdd(t, c.signTransfers(int(n.Peer.Node), 100), nil)
+	if c.RunFor(c.slot * 3 / 16); n.pool.lastSequence == 0 {
+		t.Error("the node has forwarded nothing after its collection delay")
 	}
 }

@@ -91,7 +91,7 @@ func (p *Pool) Len() int { return len(p.entries) }
 // Add takes verified transactions, whose IDs had no outcome up to
 // checkedHeight, and returns nil or a refusal for each.
 func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
-	isScheduled := len(p.unchecked) > 0
+	isScheduled, hadFew := len(p.unchecked) > 0, p.hasFewUnchecked()
 	refusals := make([]error, len(transactions))
 	for index := range transactions {
 		if checkedHeight < p.tip.Height {
@@ -100,7 +100,7 @@ func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []
 			refusals[index] = p.addTransaction(transactions[index])
 		}
 	}
-	if !isScheduled {
+	if !isScheduled || hadFew != p.hasFewUnchecked() {
 		p.scheduleForwarding()
 	}
 	return refusals
@@ -133,7 +133,7 @@ func (p *Pool) addTransaction(transaction types.RawTransaction) error {
 		p.entriesByID[id] = append(p.entriesByID[id], added)
 	}
 	p.entries = append(p.entries, added)
-	p.unchecked = append(p.unchecked, added)
+	p.unchecked, p.uncheckedBytes = append(p.unchecked, added), p.uncheckedBytes+len(transaction.Bytes)
 	return nil
 }
 

@@ -6,7 +6,7 @@ import "time"
 // those of uncompressed transactions.
 type Batches struct {
 	// CollectionDelay is the longest that an ingress node or a disseminator collects
-	// transactions for one message.
+	// transactions for one message. An ingress node that has only a few waits longer early in a slot.
 	CollectionDelay time.Duration
 	// MaxRoundInterval replaces it for a disseminator while many others send small batches too.
 	MaxRoundInterval time.Duration
