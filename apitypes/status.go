@@ -64,6 +64,8 @@ type ReplicaStatus struct {
 	MissingIndexes []types.NodeID `json:"-"`
 	// IndexesWithoutIDs are the validators whose missing IDs payments wait for, by descending stake.
 	IndexesWithoutIDs []types.NodeID `json:"-"`
+	// MemberWithoutKeeper, unless empty, has pending transactions whose IDs no keeper attests.
+	MemberWithoutKeeper string `json:"-"`
 	// HasWrongValidatorKey is set if the node has a validator's transport key, but not its vote key.
 	HasWrongValidatorKey bool `json:"-"`
 	// ArePeersMissingBodies says that the peers have refused the body of the highest block that the node lacks.

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 // maxLookupsPerPeer bounds the ID lookups that one peer has queued.
@@ -60,11 +61,11 @@ func (n *node) fetchLookup(request ingress.PeerRequest, done func(reply []byte))
 	})
 }
 
-func serveLookups(r *resolver.Resolver, serveLookup func(request []byte) []byte) {
+func serveLookups(r *resolver.Resolver, selectShard func(types.NodeID) int, serveLookup func(request []byte) []byte) {
 	resolver.Serve(r, resolver.Service[resolver.Encoded]{
-		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: maxLookupsPerPeer,
-		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
-			r.RespondFromLane(resolver.Live, loop.LaneLookup, respond, func() codec.Value {
+		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: maxLookupsPerPeer, SelectShard: selectShard,
+		Handle: func(peer wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			r.RespondFromLane(resolver.Live, loop.LaneLookup+loop.Lane(selectShard(peer.Node)), respond, func() codec.Value {
 				return new(resolver.Encoded(serveLookup(*request)))
 			})
 		},

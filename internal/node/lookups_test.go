@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/resolver/resolvertest"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -17,7 +18,7 @@ func TestLookupBacklogOfOnePeerDoesNotDelayAnother(t *testing.T) {
 	server := network.AddNode(0)
 	var served []byte
 	service, _ := resolvertest.New(server)
-	serveLookups(service, func(request []byte) []byte {
+	serveLookups(service, func(types.NodeID) int { return 0 }, func(request []byte) []byte {
 		served = append(served, request...)
 		return nil
 	})
@@ -31,3 +32,27 @@ func TestLookupBacklogOfOnePeerDoesNotDelayAnother(t *testing.T) {
 		t.Fatalf("served %d of %d lookups and the second peer's at index %d, expected all and at most index 2", len(served), len(senders), index)
 	}
 }
+
+func TestSlowLookupDelaysOnlyItsShard(t *testing.T) {
+	keys := testnet.New(testnet.Config{})
+	server := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0)
+	env := &laneRecorder{Env: server.Context.Env}
+	server.Context.Env = env
+	service, _ := resolvertest.New(server)
+	serveLookups(service, func(node types.NodeID) int { return int(node) % 2 }, func([]byte) []byte { return nil })
+	for sender := range types.NodeID(4) {
+		const requestIDBytes = 8
+		testnet.Must(0, server.Context.Dispatch(wire.Peer{Node: 1 + sender}, wire.KindLookupRequest, make([]byte, requestIDBytes)))
+	}
+	if expected := []loop.Lane{loop.LaneLookup + 1, loop.LaneLookup}; !slices.Equal(env.lanes, expected) {
+		t.Errorf("lookups run on the lanes %v, expected %v", env.lanes, expected)
+	}
+}
+
+// laneRecorder never finishes a job.
+type laneRecorder struct {
+	loop.Env
+	lanes []loop.Lane
+}
+
+func (r *laneRecorder) Run(lane loop.Lane, _, _ func()) { r.lanes = append(r.lanes, lane) }

@@ -195,7 +195,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Context.IDs = index
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
-	serveLookups(r.Resolver, submissions.ServeLookup)
+	serveLookups(r.Resolver, r.Keeper.SelectShard, submissions.ServeLookup)
 	n.exchange.serveBlocks(index.ReadOwnBlock, archivenet.NewServer(index.AnswerQuery).Serve)
 	r.AttestArchive(index.GetAttestation, n.home.Config.FailureDomain)
 

@@ -35,6 +35,7 @@ func (n *node) publishReport() {
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		Fencing:                 n.describeFencing(registry, &consensus),
 		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
+		MemberWithoutKeeper:     r.Pool.FindMemberWithoutKeeper(),
 		ArePeersMissingBodies:   r.Syncer.ArePeersMissingBodies(),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,

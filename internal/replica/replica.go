@@ -104,6 +104,7 @@ type Replica struct {
 	Peers     *peers.Table
 	Resolver  *resolver.Resolver
 	Chain     *chain.Chain
+	Keeper    *keeper.Keeper
 	Pool      *mempool.Pool
 	Pipeline  *pipeline.Pipeline
 	Syncer    *blocksync.Syncer
@@ -186,9 +187,10 @@ func (r *Replica) openChain() (err error) {
 		},
 	})
 	r.disseminator = mempool.NewDisseminator(r.Context, r.Peers, batches)
-	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, keeper.New(r.Context, keeper.Dependencies{
+	r.Keeper = keeper.New(r.Context, keeper.Dependencies{
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, TransportKey: r.config.TransportKey,
-	}))
+	})
+	r.Pool = mempool.NewPool(r.Context, r.Peers, batches, r.Keeper)
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) { r.Context.LastBlockBytes = finalized.Block.CountBatchBytes() })
 	r.Chain.Subscribe(batches.HandleFinalized)
 	r.Chain.Subscribe(r.Pipeline.HandleFinalized)

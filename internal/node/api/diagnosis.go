@@ -119,6 +119,9 @@ func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
 }
 
 func (s *Server) describeWaitForIDs(status *apitypes.Status) string {
+	if member := status.MemberWithoutKeeper; member != "" {
+		return fmt.Sprintf("payments of %s wait, because neither one of its nodes nor a majority of the archive nodes attests their IDs", member)
+	}
 	indexes := status.IndexesWithoutIDs
 	if len(indexes) == 0 {
 		return ""

@@ -20,6 +20,25 @@ func (n nodeWaitingForIDs) GetStatus() apitypes.ReplicaStatus {
 	return status
 }
 
+type nodeWaitingForKeeper struct{ api.Node }
+
+func (n nodeWaitingForKeeper) GetStatus() apitypes.ReplicaStatus {
+	status := n.Node.GetStatus()
+	status.MemberWithoutKeeper = "member-3"
+	return status
+}
+
+func TestStatusNamesAMemberWithoutAKeeper(t *testing.T) {
+	node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{
+		EditConfig: func(config *api.Config) { config.Node = nodeWaitingForKeeper{config.Node} },
+	})
+	warnings := testnet.Must(node.Client.GetStatus(t.Context())).Warnings
+	const expected = "payments of member-3 wait"
+	if len(warnings) != 1 || warnings[0].Code != apitypes.WarningWaitingForIDs || !strings.HasPrefix(warnings[0].Detail, expected) {
+		t.Errorf("warnings are %+v, expected one that starts with %q", warnings, expected)
+	}
+}
+
 func TestStatusNamesTheValidatorsWhoseIDsPaymentsWaitFor(t *testing.T) {
 	node := apitest.NewNetwork(t, testnet.Config{}).AddNode(apitest.Options{
 		EditConfig: func(config *api.Config) { config.Node = nodeWaitingForIDs{config.Node} },

@@ -3,6 +3,8 @@
 package keeper
 
 import (
+	"math/rand/v2"
+
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -44,9 +46,19 @@ type Keeper struct {
 func New(ctx *loop.Context, dependencies Dependencies) *Keeper {
 	k := &Keeper{Dependencies: dependencies, ctx: ctx, sourceHistory: newSourceHistory()}
 	resolver.Serve(k.Resolver, resolver.Service[request]{
-		Kind: wire.KindAttestationRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerPeer, Handle: k.serveRequest,
+		Kind: wire.KindAttestationRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerPeer,
+		SelectShard: k.SelectShard, Handle: k.serveRequest,
 	})
 	return k
+}
+
+// SelectShard lets an archive node search for several peers at once. Each process groups the peers in
+// another way, so that one peer's slow requests delay no other at most archive nodes.
+func (k *Keeper) SelectShard(node types.NodeID) int {
+	if self := k.Peers.SelfPeer(); k.Chain.Registry().MustKeepHistory(self.Node) {
+		return int(rand.NewPCG(self.Instance, uint64(node)).Uint64() % loop.ShardCount)
+	}
+	return 0
 }
 
 // request names the block, because its sender cannot check a block that it has not finalized.
@@ -93,13 +105,13 @@ func (k *Keeper) findBlockHash(height uint64) (hash types.Hash, isFound bool) {
 	}
 }
 
-func (k *Keeper) serveRequest(_ wire.Peer, received *request, respond func(codec.Value)) {
+func (k *Keeper) serveRequest(peer wire.Peer, received *request, respond func(codec.Value)) {
 	attest := k.prepareAttestation(received)
 	if attest == nil {
 		respond(nil)
 		return
 	}
-	k.Resolver.RespondFromLane(resolver.Live, loop.LaneKeeper, respond, func() codec.Value {
+	k.Resolver.RespondFromLane(resolver.Live, loop.LaneKeeper+loop.Lane(k.SelectShard(peer.Node)), respond, func() codec.Value {
 		if answer := attest(); answer != nil {
 			return answer
 		}

@@ -32,16 +32,14 @@ const (
 	LaneSignatures
 	// LaneIDs attests the IDs that the node forwards, and checks the attestations of other keepers.
 	LaneIDs
-	// LaneKeeper attests IDs for peers.
+	// LaneKeeper is the first of ShardCount lanes that attest IDs for peers.
 	LaneKeeper
 	// LaneSlasher owns the vote index.
-	LaneSlasher
+	LaneSlasher Lane = iota + ShardCount - 1
 	// LaneUnsolicited verifies votes and evidence under a CPU budget.
 	LaneUnsolicited
 	// LaneServe reads stored data for peers.
 	LaneServe
-	// LaneLookup answers the ID lookups of peers, which can wait for the archive.
-	LaneLookup
 	// LaneArchive reads old blocks for the archives of peers.
 	LaneArchive
 	// LaneSync checks and writes fetched history and snapshots.
@@ -50,8 +48,13 @@ const (
 	LaneSnapshot
 	// LaneDigestStore asks a digest store that has failed whether it answers again.
 	LaneDigestStore
-	LaneCount
+	// LaneLookup is the first of ShardCount lanes for the ID lookups of peers, which can wait for the archive.
+	LaneLookup
+	LaneCount = LaneLookup + ShardCount
 )
+
+// ShardCount is the number of disk reads for peers that an archive node overlaps in each service.
+const ShardCount = 8
 
 // Env performs a replica's effects. Only code on the loop may call it, and no
 // method calls back before it returns.

@@ -188,13 +188,22 @@ func (p *Pool) retryUnattested() {
 			p.queueEntry(pending)
 		}
 	}
-	const warningRetryCount = 8
-	if p.retryCount++; p.retryCount%(4*warningRetryCount) == warningRetryCount && len(p.unattested) > 0 {
-		p.ctx.Logger.Warn("neither a node of their member nor a majority of the archive nodes attests the IDs of some transactions",
-			"transaction_count", len(p.unattested), "first_member", p.unattested[0].member)
+	if p.unattested = nil; p.unattestedBytes.GetTotal() > 0 {
+		p.retryCount++
 	}
-	p.unattested = nil
 	p.sendTimer.RunSoon()
+}
+
+// FindMemberWithoutKeeper returns the member of the oldest transaction without a keeper, once
+// retries have failed for about a slot, or else "".
+func (p *Pool) FindMemberWithoutKeeper() string {
+	const minRetryCount = 4
+	if p.retryCount >= minRetryCount {
+		if index := slices.IndexFunc(p.entries, func(pending *entry) bool { return pending.lacksKeeper }); index >= 0 {
+			return p.entries[index].member
+		}
+	}
+	return ""
 }
 
 func (p *Pool) setLacksKeeper(pending *entry, lacksKeeper bool) {

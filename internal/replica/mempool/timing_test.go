@@ -31,7 +31,7 @@ func TestRoundIntervalGrowsWithTheDisseminatorsOfASmallLoad(t *testing.T) {
 	// One disseminator then stands for all that a term has.
 	values.WideAreaBatchBytes = values.MinPeakBytes
 	n.checkAdd(t, c.signTransfers(0, 1), nil)
-	c.RunFor(c.slot / 2)
+	c.RunFor(c.slot * 7 / 8)
 	smallLoadInterval := getRoundInterval(n.Context, n.batches)
 	n.Context.LastBlockBytes = 16 * values.MinPeakBytes
 	largeLoadInterval := getRoundInterval(n.Context, n.batches)

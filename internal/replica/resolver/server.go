@@ -18,8 +18,10 @@ type Service[T any] struct {
 	Class Class
 	// MaxQueuedPerNode bounds the requests of one node that wait. The others are refused.
 	MaxQueuedPerNode int
-	// Handle gets one request at a time, from the nodes in round-robin order. It calls respond
-	// once, at once or from a later event, with nil if the node lacks the data.
+	// SelectShard, unless nil, divides the nodes into up to loop.ShardCount groups that are served concurrently.
+	SelectShard func(node types.NodeID) int
+	// Handle gets one request of each shard at a time, from the nodes in round-robin order.
+	// It calls respond once, at once or from a later event, with nil if the node lacks the data.
 	Handle func(peer wire.Peer, request *T, respond func(codec.Value))
 }
 
@@ -46,9 +48,18 @@ type server[T any] struct {
 
 // Serve registers service.
 func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
-	s := &server[T]{Service: service, resolver: r, largeUntil: map[types.NodeID]time.Duration{}}
-	s.trigger = loop.NewTrigger(r.ctx, s.serveRequests)
-	loop.Serve[T, P](r.ctx, service.Kind, s.enqueueRequest)
+	var shards [loop.ShardCount]*server[T]
+	loop.Serve[T, P](r.ctx, service.Kind, func(peer wire.Peer, request *T, respond func(codec.Value)) {
+		index := 0
+		if service.SelectShard != nil {
+			index = service.SelectShard(peer.Node)
+		}
+		if shards[index] == nil {
+			shards[index] = &server[T]{Service: service, resolver: r, largeUntil: map[types.NodeID]time.Duration{}}
+			shards[index].trigger = loop.NewTrigger(r.ctx, shards[index].serveRequests)
+		}
+		shards[index].enqueueRequest(peer, request, respond)
+	})
 }
 
 // enqueueRequest refuses at once what would wait long, so that the peer asks another node. Every

@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testbundle"
@@ -182,8 +183,32 @@ func TestLostArchiveMajorityStopsOnlyMembersWithoutANode(t *testing.T) {
 	if s.history.usedIDs[waiting.id] {
 		t.Fatal("a payment has settled without a keeper")
 	}
+	if member := ingress.Replica().Pool.FindMemberWithoutKeeper(); member != waiting.getMember() {
+		t.Errorf("the host reports %q as a member without a keeper, expected %q", member, waiting.getMember())
+	}
 	undo()
 	s.WaitWithin(Slot+normalWait, "outcome of the waiting payment", func() bool { return s.history.usedIDs[waiting.id] })
+}
+
+// In version 4 such notices of over a third of the stake make leaders order nothing.
+func TestNoticesOfMissingIDsStopNoPayment(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{})
+	s.WaitForBlocks(2, s.Hosts...)
+	for _, sender := range s.Hosts[:2] {
+		s.Deliver(sender, wire.KindIDNotice, new(resolver.Encoded(encodeFields(sender.View(), true))), s.Hosts...)
+	}
+	s.settlePayments(s.Hosts[1], s.signInvoice("new"))
+}
+
+// Only the archive nodes fail the bundle, which has the first transactions of more members than their majority.
+func TestOldIDOfOneMemberDelaysNoOtherMemberOfItsBundle(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{Stakes: keeperStakes})
+	s.settlePayments(s.Hosts[1], s.signInvoice("old"))
+	s.passAttestedHeight()
+	s.Hosts[9].addTransaction(s.signInvoice("old"))
+	s.settlePayments(s.Hosts[9], s.signInvoice("new"), s.signPayment(5, "new"), s.signPayment(6, "new"), s.signTreasuryPayment("new"))
 }
 
 func TestOldIDDelaysNoOtherTransactionOfItsBundle(t *testing.T) {

@@ -49,7 +49,8 @@ func (p *Pipeline) exchangeIDNotices() {
 }
 
 func (p *Pipeline) handleIDNotice(sender wire.Peer, notice *idNotice) {
-	if notice.isMissing && p.turn.Schedule != nil && p.turn.Set.Find(sender.Node) != nil {
+	isValidator := p.turn.Schedule != nil && p.turn.Set.Find(sender.Node) != nil
+	if notice.isMissing && isValidator && p.turn.GetNextRules().ChecksForgottenIDs {
 		p.missingIDViews[sender.Node] = min(notice.view, p.turn.View)
 	} else {
 		delete(p.missingIDViews, sender.Node)
