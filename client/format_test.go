@@ -34,7 +34,12 @@ func TestPaymentInFlightAtTheActivationSettlesOnce(t *testing.T) {
 	network, node := startVersion4Network(t)
 	result := make(chan []client.Outcome, 1)
 	go func() {
-		outcomes, _ := node.Client.Pay(apitest.NewContext(t, apitest.Timeout), network.MemberKeys[0], apitest.NewTransfers("a", 2), nil)
+		outcomes, _ := node.Client.Pay(
+			apitest.NewContext(t, apitest.Timeout),
+			network.MemberKeys[0],
+			apitest.NewTransfers("a", 2),
+			nil,
+		)
 		result <- outcomes
 	}()
 	apitest.WaitUntil(t, "the transfers are pending", func() bool { return node.Ingress.CountPending() == 2 })
@@ -53,7 +58,11 @@ func TestClientFollowsTheFormatOfTheNetwork(t *testing.T) {
 	network, node := startVersion4Network(t)
 	network.StartFinalizing()
 	execute := func(c *client.Client, usesLegacyFormat bool, transfer types.Transfer) error {
-		transaction := &types.Transaction{Member: transfer.From.Member, Transfers: []types.Transfer{transfer}, UsesLegacyFormat: usesLegacyFormat}
+		transaction := &types.Transaction{
+			Member:           transfer.From.Member,
+			Transfers:        []types.Transfer{transfer},
+			UsesLegacyFormat: usesLegacyFormat,
+		}
 		_, err := c.Execute(apitest.NewContext(t, apitest.Timeout), network.MemberKeys[0], transaction)
 		return err
 	}
@@ -65,10 +74,16 @@ func TestClientFollowsTheFormatOfTheNetwork(t *testing.T) {
 	// Both clients have a recent status of version 4.
 	signalVersion5(network)
 	apitest.AssertEqual(t, "error with secondary IDs", execute(other, false, apitest.NewTransfer("b", 2, "uetr")), nil)
-	apitest.AssertEqual(t, "error of a repeat in the legacy format", execute(node.Client, false, apitest.NewTransfer("a", 1)), nil)
+	apitest.AssertEqual(
+		t,
+		"error of a repeat in the legacy format",
+		execute(node.Client, false, apitest.NewTransfer("a", 1)),
+		nil,
+	)
 	apitest.AssertEqual(t, "error after the activation", execute(node.Client, false, apitest.NewTransfer("c", 4)), nil)
 	err = execute(node.Client, true, apitest.NewTransfer("d", 8))
-	if client.GetCode(err) != client.CodeWrongFormat || !strings.Contains(err.Error(), "sign them again with the same IDs") {
+	if client.GetCode(err) != client.CodeWrongFormat ||
+		!strings.Contains(err.Error(), "sign them again with the same IDs") {
 		t.Errorf("error of an explicit legacy format is %v, expected %s and the remedy", err, client.CodeWrongFormat)
 	}
 	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 7)
@@ -77,7 +92,9 @@ func TestClientFollowsTheFormatOfTheNetwork(t *testing.T) {
 func TestVersion5ActivationIsProvenFromItsFirstBlockOn(t *testing.T) {
 	network, node := startVersion4Network(t)
 	getActivation := func() client.Version5Activation {
-		return testnet.Must(network.NewClient(client.Config{URLs: []string{node.URL}}).GetVersion5Activation(t.Context()))
+		return testnet.Must(
+			network.NewClient(client.Config{URLs: []string{node.URL}}).GetVersion5Activation(t.Context()),
+		)
 	}
 	signalVersion5(network)
 	apitest.AssertEqual(t, "activation in version 4", getActivation(), client.Version5Activation{})
@@ -106,18 +123,37 @@ func TestDuplicatePaymentNeedsAProof(t *testing.T) {
 	} {
 		transport := routingTransport{"/v1/transactions": editJSON(func(response *client.SubmitResponse) {
 			response.Proofs = nil
-			response.Results[0].Outcomes[0] = client.Outcome{ID: test.transfer.ID, Error: client.NewProblem(test.code, "forged")}
+			response.Results[0].Outcomes[0] = client.Outcome{
+				ID:    test.transfer.ID,
+				Error: client.NewProblem(test.code, "forged"),
+			}
 		})}
 		c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: transport})
-		if _, err := c.Pay(t.Context(), network.MemberKeys[0], []types.Transfer{test.transfer}, nil); !errors.Is(err, client.ErrInvalidResponse) {
-			t.Errorf("error for ID %q and a false %s is %v, expected ErrInvalidResponse", test.transfer.ID, test.code, err)
+		if _, err := c.Pay(
+			t.Context(),
+			network.MemberKeys[0],
+			[]types.Transfer{test.transfer},
+			nil,
+		); !errors.Is(
+			err,
+			client.ErrInvalidResponse,
+		) {
+			t.Errorf(
+				"error for ID %q and a false %s is %v, expected ErrInvalidResponse",
+				test.transfer.ID,
+				test.code,
+				err,
+			)
 		}
 	}
 }
 
 func TestPayFitsSecondaryIDsIntoTheLimitsOfABlock(t *testing.T) {
 	t.Parallel()
-	network := apitest.NewNetwork(t, testnet.Config{Edit: func(genesis *types.Genesis) { genesis.MaxBlockTransfers = 256 }})
+	network := apitest.NewNetwork(
+		t,
+		testnet.Config{Edit: func(genesis *types.Genesis) { genesis.MaxBlockTransfers = 256 }},
+	)
 	node, transfers := network.AddNode(apitest.Options{}), apitest.NewTransfers("a", 100)
 	for index := range transfers {
 		transfers[index].SecondaryIDs = types.SecondaryIDs{transfers[index].ID + "-x", transfers[index].ID + "-y"}

@@ -25,7 +25,11 @@ func (c *Client) GetVersion5Activation(ctx context.Context) (activation Version5
 		return *known, nil
 	}
 	err := c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
-		activationTime, isRecorded, err := stateproof.VerifyVersion5Time(header.ParentStateRoot, proof.Manifest, proof.Registry)
+		activationTime, isRecorded, err := stateproof.VerifyVersion5Time(
+			header.ParentStateRoot,
+			proof.Manifest,
+			proof.Registry,
+		)
 		activation = Version5Activation{IsActive: header.Rules().HasItemKinds, Time: activationTime}
 		if activation.IsActive && !isRecorded {
 			// The state is that of the parent, so header is the first of version 5.

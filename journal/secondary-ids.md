@@ -47,6 +47,7 @@ One old node had not started, because its port was taken, so the network ran on 
 ## Cost
 
 Minimum of 60 alternating runs of 5 ms on one busy Zen core, in ns per plain transfer. Medians of longer runs varied by 60% with the machine's load.
+The first version's figures for parsing are minima of 25 runs of 20 ms, in which 5a69bec9 took 60 and 29.
 
 | | 5a69bec9 | First version | Final |
 | --- | --- | --- | --- |

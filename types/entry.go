@@ -18,7 +18,8 @@ func BatchItems(batch []byte) iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
 		var envelope RawTransaction
 		for index, rest := 0, batch; envelope.parseEnvelope(rest); rest = rest[min(len(rest), len(Signature{})):] {
-			item, isComplete := envelope.newItemParser(), false
+			var isComplete bool
+			item := envelope.newItemParser()
 			rest = rest[envelope.getItemsOffset():]
 			for range envelope.ItemCount {
 				if rest, isComplete = item.parseNext(rest); !isComplete || !yield(index, item) {

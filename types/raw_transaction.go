@@ -63,7 +63,8 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		return nil, err
 	}
 	r.Expiry, rest = time.UnixMilli(expiry).UTC(), data[r.getItemsOffset():]
-	item, maxDetailsBytes, isComplete := r.newItemParser(), 0, false
+	var isComplete bool
+	item, maxDetailsBytes := r.newItemParser(), 0
 	for index := range r.ItemCount {
 		if rest, isComplete = item.parseNext(rest); !isComplete {
 			return nil, item.describeIncomplete(index)
@@ -190,7 +191,8 @@ func (r *RawTransaction) newItemParser() RawItem {
 // Items yields all items, secondary IDs included, with their indexes in the transaction.
 func (r *RawTransaction) Items() iter.Seq2[int, RawItem] {
 	return func(yield func(int, RawItem) bool) {
-		item, rest, isComplete := r.newItemParser(), r.Bytes[r.getItemsOffset():], false
+		var isComplete bool
+		item, rest := r.newItemParser(), r.Bytes[r.getItemsOffset():]
 		for index := range r.ItemCount {
 			if rest, isComplete = item.parseNext(rest); !isComplete || !yield(index, item) {
 				return

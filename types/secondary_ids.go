@@ -68,9 +68,10 @@ func (r *RawTransaction) validateSecondaryIDs() error {
 func (r *RawTransaction) DecodeTransfers() (transfers []Transfer) {
 	transferIndex := 0
 	for index, item := range r.Items() {
-		if item.Kind == ItemTransfer {
+		switch item.Kind {
+		case ItemTransfer:
 			transfers, transferIndex = append(transfers, item.Transfer()), index
-		} else if item.Kind == ItemSecondaryID {
+		case ItemSecondaryID:
 			transfers[len(transfers)-1].SecondaryIDs[index-transferIndex-1] = string(item.ID)
 		}
 	}

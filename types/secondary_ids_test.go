@@ -16,7 +16,11 @@ import (
 // encodeItems returns an unsigned transaction of member "a" with items, which start with their kinds.
 func encodeItems(format byte, items ...[]byte) []byte {
 	envelope := slices.Concat([]byte{format}, make([]byte, 32), []byte("\x01a"), make([]byte, 8))
-	return slices.Concat(binary.BigEndian.AppendUint16(envelope, uint16(len(items))), bytes.Join(items, nil), make([]byte, 64))
+	return slices.Concat(
+		binary.BigEndian.AppendUint16(envelope, uint16(len(items))),
+		bytes.Join(items, nil),
+		make([]byte, 64),
+	)
 }
 
 func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
@@ -24,7 +28,10 @@ func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
 	x, y, z := []byte("\x04\x01x"), []byte("\x04\x01y"), []byte("\x04\x01z")
 	operation := types.NewActivation(0, 0).AppendItem([]byte{3})
 	largest := slices.Repeat([][]byte{transfer, x, y}, types.MaxTransfersPerTransaction)
-	if raw, _, err := types.ParseRawTransaction(encodeItems(4, largest...)); err != nil || raw.CountPrimaryItems() != len(largest)/3 {
+	if raw, _, err := types.ParseRawTransaction(
+		encodeItems(4, largest...),
+	); err != nil ||
+		raw.CountPrimaryItems() != len(largest)/3 {
 		t.Errorf("the largest transaction has %d transfers and the error %v", raw.CountPrimaryItems(), err)
 	}
 	long := &types.Transfer{ID: strings.Repeat("t", 64), To: types.Account{Member: strings.Repeat("b", 32)}, Amount: 1}
@@ -50,7 +57,11 @@ func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
 func TestReceiptOfASecondaryIDCoversItsTransfer(t *testing.T) {
 	chain := testchain.New(testnet.New(testnet.Config{}))
 	transaction := newSampleTransaction(chain.Network)
-	transaction.Transfers[0].SecondaryIDs, transaction.Transfers[1].SecondaryIDs = types.SecondaryIDs{"x"}, types.SecondaryIDs{"y"}
+	transaction.Transfers[0].SecondaryIDs, transaction.Transfers[1].SecondaryIDs = types.SecondaryIDs{
+		"x",
+	}, types.SecondaryIDs{
+		"y",
+	}
 	header := &chain.AppendBlock(chain.SignTransaction(chain.MemberKeys[0], transaction)).Block.Header
 	if err := chain.BuildReceipt(1, 1).CheckInclusion(chain.Genesis, header); err != nil {
 		t.Fatal(err)
@@ -77,10 +88,18 @@ func TestReceiptOfASecondaryIDCoversItsTransfer(t *testing.T) {
 
 func TestResultsKeepTheirLayout(t *testing.T) {
 	for _, hasField := range []bool{false, true} {
-		results := types.Results{Outcomes: []types.Outcome{0}, DetailsRoot: types.Hash{7}, HasDetailsRootField: hasField}
+		results := types.Results{
+			Outcomes:            []types.Outcome{0},
+			DetailsRoot:         types.Hash{7},
+			HasDetailsRootField: hasField,
+		}
 		encoded, decoded := codec.Encode(&results), types.Results{HasDetailsRootField: !hasField}
-		if err := codec.Decode(encoded, &decoded); err != nil || decoded.Hash() != results.Hash() || len(decoded.Deposits) > 0 ||
-			decoded.DetailsRoot != results.DetailsRoot || hasField != (len(encoded) == 1+32+5+4*4) {
+		if err := codec.Decode(
+			encoded,
+			&decoded,
+		); err != nil || decoded.Hash() != results.Hash() || len(decoded.Deposits) > 0 ||
+			decoded.DetailsRoot != results.DetailsRoot ||
+			hasField != (len(encoded) == 1+32+5+4*4) {
 			t.Errorf("%x decodes as %+v with error %v, expected %+v", encoded, decoded, err, results)
 		}
 	}

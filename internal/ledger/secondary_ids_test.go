@@ -37,13 +37,28 @@ func (f *fixture) signReferenced(isAtomic bool, transfers ...types.Transfer) []b
 
 func TestOnlyASettledTransferUsesItsSecondaryIDs(t *testing.T) {
 	f, pay := newFixture(t, testnet.Config{}), newReferencedTransfer
-	result := f.assertOutcomes(f.signReferenced(false, pay("a", overdraft, "x", "y"), pay("b", 1, "x"), pay("c", 1, "y", "x")),
-		types.OutcomeInsufficientFunds, unused, unused, settled, used, duplicatePayment, unused, unused)
+	result := f.assertOutcomes(
+		f.signReferenced(false, pay("a", overdraft, "x", "y"), pay("b", 1, "x"), pay("c", 1, "y", "x")),
+		types.OutcomeInsufficientFunds,
+		unused,
+		unused,
+		settled,
+		used,
+		duplicatePayment,
+		unused,
+		unused,
+	)
 	assertEqual(t, "recorded IDs", result.IDs[:3], []types.IDDigest{types.NewIDDigest("member-0", "a"), {}, {}})
 	// The IDs of both kinds share one namespace, and a duplicate transfer uses nothing.
 	f.assertOutcomes(f.signReferenced(false, pay("x", 1), pay("d", 1, "a"), pay("b", 1, "z"), pay("y", 1, "z")),
 		duplicate, duplicatePayment, unused, duplicate, unused, settled, used)
-	other := types.Transfer{ID: "b", From: testnet.NewAccount(2, 0), To: treasury, Amount: 1, SecondaryIDs: types.SecondaryIDs{"x"}}
+	other := types.Transfer{
+		ID:           "b",
+		From:         testnet.NewAccount(2, 0),
+		To:           treasury,
+		Amount:       1,
+		SecondaryIDs: types.SecondaryIDs{"x"},
+	}
 	f.assertOutcomes(f.SignTransfers(2, f.NextSlot(), other), settled, used)
 	f.assertBalance(testnet.NewAccount(1, 0), testnet.DefaultBalance+2)
 }
@@ -70,8 +85,14 @@ func TestLeaderSkipsARepeatWhoseOnlyNewIDsAreSecondary(t *testing.T) {
 
 func TestSecondaryIDsCountAsItemsOfABlock(t *testing.T) {
 	f := newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.MaxBlockTransfers = 4 }})
-	f.assertInvalid(ledger.ErrBlockFull,
-		f.signReferenced(false, newReferencedTransfer("a", 1, "x", "y")), f.signReferenced(false, newReferencedTransfer("b", 1, "z")))
+	f.assertInvalid(
+		ledger.ErrBlockFull,
+		f.signReferenced(
+			false,
+			newReferencedTransfer("a", 1, "x", "y"),
+		),
+		f.signReferenced(false, newReferencedTransfer("b", 1, "z")),
+	)
 }
 
 func TestDuplicatePaymentSpendsNothingOfAKeyLimit(t *testing.T) {
@@ -108,7 +129,10 @@ func TestEachVersionAcceptsOnlyItsFormatAndTheStateRecordsTheChange(t *testing.T
 	f.assertInvalid(ledger.ErrWrongFormat, current)
 	var signals [][]byte
 	for index, key := range f.TransportKeys {
-		signals = append(signals, f.signAs(testnet.FormatMemberName(index), key, types.NewVersionSignal(types.NodeID(index), 5, 0)))
+		signals = append(
+			signals,
+			f.signAs(testnet.FormatMemberName(index), key, types.NewVersionSignal(types.NodeID(index), 5, 0)),
+		)
 	}
 	last := f.AppendBlock(signals...)
 	assertEqual(t, "Version5Time before the activation", last.Result.Registry.Version5Time, time.Time{})
@@ -116,13 +140,23 @@ func TestEachVersionAcceptsOnlyItsFormatAndTheStateRecordsTheChange(t *testing.T
 	f.assertInvalid(ledger.ErrWrongFormat, legacy)
 	f.upgradeVersion()
 	expected := f.Genesis.SlotEnd(f.Tip.Header.Slot)
-	assertEqual(t, "HasDetailsRootField in version 5", f.assertOutcomes(current, settled).Results.HasDetailsRootField, true)
+	assertEqual(
+		t,
+		"HasDetailsRootField in version 5",
+		f.assertOutcomes(current, settled).Results.HasDetailsRootField,
+		true,
+	)
 	assertEqual(t, "restored Version5Time", restoreCopy(t, f.Network, f.Ledger).Registry().Version5Time, expected)
 	predecessor := *f.Chain
 	predecessor.Network = new(*f.Network)
 	successor := startSuccessor(&predecessor, ledger.Exclusions{})
 	assertEqual(t, "Version5Time of a successor", successor.AppendBlock().Result.Registry.Version5Time, expected)
-	assertEqual(t, "Version5Time of a new network", newFixture(t, testnet.Config{}).AppendBlock().Result.Registry.Version5Time, time.Time{})
+	assertEqual(
+		t,
+		"Version5Time of a new network",
+		newFixture(t, testnet.Config{}).AppendBlock().Result.Registry.Version5Time,
+		time.Time{},
+	)
 }
 
 // identityModel is the rule for repeats among one member's transfers from one account, within execution's window.
@@ -166,19 +200,28 @@ func (m *identityModel) applyTransaction(transaction *types.Transaction) (outcom
 			secondaryOutcome = used
 		}
 		outcomes = append(outcomes, verdict)
-		outcomes = append(outcomes, slices.Repeat([]types.Outcome{secondaryOutcome}, transaction.Transfers[index].CountItems()-1)...)
+		outcomes = append(
+			outcomes,
+			slices.Repeat([]types.Outcome{secondaryOutcome}, transaction.Transfers[index].CountItems()-1)...)
 	}
 	return outcomes
 }
 
 func drawReferencedTransaction(t *rapid.T, chain *testchain.Chain, idCount int) *types.Transaction {
-	transaction := &types.Transaction{Member: "member-0", Expiry: chain.ComputeExpiry(0), IsAtomic: rapid.Bool().Draw(t, "isAtomic")}
+	transaction := &types.Transaction{
+		Member:   "member-0",
+		Expiry:   chain.ComputeExpiry(0),
+		IsAtomic: rapid.Bool().Draw(t, "isAtomic"),
+	}
 	for range rapid.IntRange(1, 4).Draw(t, "transferCount") {
 		var ids []string
 		for _, number := range rapid.SliceOfNDistinct(rapid.IntRange(1, idCount), 1, 3, rapid.ID).Draw(t, "ids") {
 			ids = append(ids, fmt.Sprint(number))
 		}
-		transfer := newReferencedTransfer(ids[0], rapid.SampledFrom([]uint64{1, 2, 3, overdraft}).Draw(t, "amount"), ids[1:]...)
+		transfer := newReferencedTransfer(
+			ids[0],
+			rapid.SampledFrom([]uint64{1, 2, 3, overdraft}).Draw(t, "amount"),
+			ids[1:]...)
 		transfer.Details = rapid.SampledFrom([]types.Ciphertext{"", "", "encrypted"}).Draw(t, "details")
 		transaction.Transfers = append(transaction.Transfers, transfer)
 	}
@@ -207,7 +250,11 @@ func TestSecondaryIDsMatchTheReference(parent *testing.T) {
 	network := testnet.New(testnet.Config{Edit: func(g *types.Genesis) { g.BlockReward = 0 }})
 	rapid.Check(parent, func(t *rapid.T) {
 		chain, hasReceipt := testchain.New(network), map[string]bool{}
-		model, idCount := identityModel{map[string]bool{}, testnet.DefaultBalance}, rapid.IntRange(3, 60).Draw(t, "idCount")
+		model, idCount := identityModel{
+			map[string]bool{},
+			testnet.DefaultBalance,
+		}, rapid.IntRange(3, 60).
+			Draw(t, "idCount")
 		// The follower executes each block on the uncommitted one before it.
 		follower, previous := testnet.Must(ledger.New(network.Genesis, network.Scheme)), (*ledger.Execution)(nil)
 		for range rapid.IntRange(1, 5).Draw(t, "blockCount") {
@@ -221,7 +268,13 @@ func TestSecondaryIDsMatchTheReference(parent *testing.T) {
 			finalized := chain.AppendBlock(bytes.Join(transactions, nil))
 			assertEqual(t, "outcomes", finalized.Block.Results.Outcomes, expected)
 			assertReceiptsAndIDs(t, chain, finalized, hasReceipt)
-			execution, result, err := testchain.ExecuteBlock(follower, previous, finalized.Block.Header.Slot, finalized.Block, false)
+			execution, result, err := testchain.ExecuteBlock(
+				follower,
+				previous,
+				finalized.Block.Header.Slot,
+				finalized.Block,
+				false,
+			)
 			assertEqual(t, "results of the follower", testnet.Must(result, err).Results, finalized.Block.Results)
 			if previous = execution; rapid.Bool().Draw(t, "restores") {
 				chain.Ledger = restoreCopy(t, network, chain.Ledger)

@@ -100,9 +100,10 @@ func (e *Execution) executeTransfer(item *preparedItem) types.Outcome {
 func (e *Execution) revertTransfers(items []preparedItem, firstIndex int, allowance *allowance) {
 	outcomes := e.results.Outcomes[firstIndex:]
 	for index, item := range items {
-		if outcomes[index] == types.OutcomeSecondaryIDUsed {
+		switch outcomes[index] {
+		case types.OutcomeSecondaryIDUsed:
 			outcomes[index], e.overlay.ids[firstIndex+index] = types.OutcomeSecondaryIDUnused, types.IDDigest{}
-		} else if outcomes[index] == types.OutcomeSettled {
+		case types.OutcomeSettled:
 			outcomes[index] = types.OutcomeAtomicFailure
 			e.overlay.addDelta(item.fromIndex, item.amount)
 			e.overlay.addDelta(item.toIndex, -item.amount)

@@ -49,7 +49,13 @@ func (i *item) describeUsedSecondaryID() (problem *apitypes.Problem) {
 	for index := range i.secondaryIDs {
 		if secondary := &i.secondaryIDs[index]; secondary.block != nil {
 			const detail = "the secondary ID %q of transfer %q was used at height %d"
-			return apitypes.NewProblem(apitypes.CodeDuplicatePayment, detail, secondary.id, i.id, secondary.block.getHeight())
+			return apitypes.NewProblem(
+				apitypes.CodeDuplicatePayment,
+				detail,
+				secondary.id,
+				i.id,
+				secondary.block.getHeight(),
+			)
 		} else if problem == nil {
 			problem = secondary.prunedProblem
 		}

@@ -23,7 +23,12 @@ func TestSecondaryIDIsUsedOnceAcrossHostsAndAfterExecutionForgetsIt(t *testing.T
 	submitExports := func(round int) {
 		for index, h := range s.Hosts {
 			for reference := range referenceCount {
-				h.submitRequest(s.signExport(fmt.Sprintf("export-%d-%d-%d", round, index, reference), fmt.Sprint("uetr-", reference)))
+				h.submitRequest(
+					s.signExport(
+						fmt.Sprintf("export-%d-%d-%d", round, index, reference),
+						fmt.Sprint("uetr-", reference),
+					),
+				)
 			}
 		}
 	}

@@ -25,7 +25,10 @@ func (u *secondaryUse) Code(c *codec.Coder) {
 // addSecondaryUses requires that all versions of an ID have the same secondary IDs.
 func (k *idChecker) addSecondaryUses() {
 	for _, state := range k.orderedIDs {
-		use := secondaryUse{isPaid: state.paid != nil, isDuplicate: state.proven != nil && state.code == codeDuplicatePayment}
+		use := secondaryUse{
+			isPaid:      state.paid != nil,
+			isDuplicate: state.proven != nil && state.code == codeDuplicatePayment,
+		}
 		for _, version := range state.versions {
 			for _, answer := range version.answers {
 				use.isDuplicate = use.isDuplicate || answer.outcome.Refusal == client.CodeDuplicatePayment
@@ -43,7 +46,11 @@ func (k *shardChecker) checkSecondaryUses(_ uint64, uses []*secondaryUse) {
 	isPaid := map[memberID]bool{}
 	for _, use := range uses {
 		if use.isPaid && (isPaid[use.memberID] || use.isDuplicate) {
-			k.exactlyOnce.addViolation("double payment: a duplicate with secondary ID %q of %s moved money", use.id, use.member)
+			k.exactlyOnce.addViolation(
+				"double payment: a duplicate with secondary ID %q of %s moved money",
+				use.id,
+				use.member,
+			)
 		}
 		isPaid[use.memberID] = isPaid[use.memberID] || use.isPaid
 	}
@@ -52,7 +59,11 @@ func (k *shardChecker) checkSecondaryUses(_ uint64, uses []*secondaryUse) {
 			continue
 		}
 		if k.exactlyOnce.addCount("duplicate_payment_count", 1); !isPaid[use.memberID] {
-			k.exactlyOnce.addViolation("secondary ID %q of %s made a transfer a duplicate, but moved no money", use.id, use.member)
+			k.exactlyOnce.addViolation(
+				"secondary ID %q of %s made a transfer a duplicate, but moved no money",
+				use.id,
+				use.member,
+			)
 		}
 	}
 }
