@@ -21,10 +21,10 @@ type Builder struct {
 	generation uint64
 	done       func(*types.Header, error)
 	isDone     bool
-	// assembly and assemblyErr belong to LaneExecute, and refs to LaneDisk.
+	// assembly and assemblyErr belong to LaneExecute, and body to LaneDisk.
 	assembly    *assembly
 	assemblyErr error
-	refs        []blockstore.BatchRef
+	body        blockstore.PendingBody
 }
 
 // Begin starts a child of a held block. done is called once, when the block is
@@ -133,11 +133,9 @@ func (b *Builder) AddBatches(batches []*ledger.Batch, next func(isFull bool)) {
 
 func (b *Builder) writeBatches(batches [][]byte) error {
 	for _, batch := range batches {
-		ref, err := b.chain.store.AppendBatch(batch)
-		if err != nil {
+		if err := b.chain.store.AppendBatch(&b.body, batch); err != nil {
 			return err
 		}
-		b.refs = append(b.refs, ref)
 	}
 	return nil
 }
@@ -172,7 +170,7 @@ func (b *Builder) finish(lastStep func() (*candidate, error)) {
 				return
 			}
 			c.candidates[finished.hash] = finished
-			c.ctx.RunOrFail(loop.LaneDisk, func() error { return c.store.AppendBlock(finished.block, b.refs) }, nil)
+			c.ctx.RunOrFail(loop.LaneDisk, func() error { return c.store.AppendBlock(finished.block, &b.body) }, nil)
 		}
 		b.end(&finished.block.Header, nil)
 		c.onChange()

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -44,13 +46,13 @@ func BenchmarkSeal(b *testing.B) {
 			var durations []time.Duration
 			for b.Loop() {
 				block := buildChild(new(s.Tip()), benchmarkBatchCount, benchmarkBatchBytes)
-				var refs []BatchRef
+				var body PendingBody
 				for _, batch := range block.Batches {
 					time.Sleep(time.Millisecond)
-					refs = append(refs, testnet.Must(s.AppendBatch(batch)))
+					requireNoError(b, s.AppendBatch(&body, batch))
 				}
 				start := time.Now()
-				requireNoError(b, s.AppendBlock(block.Block, refs))
+				requireNoError(b, s.AppendBlock(block.Block, &body))
 				requireNoError(b, s.Sync())
 				durations = append(durations, time.Since(start))
 				requireNoError(b, s.Finalize(&block.proof.Finality, nil))
@@ -63,6 +65,22 @@ func BenchmarkSeal(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkAppend times all writes of a block, and its fsync.
+func BenchmarkAppend(b *testing.B) {
+	s, template := createDiskStore(b, 1, 0), buildChild(&testBlocks[0].proof.Finality, benchmarkBatchCount, benchmarkBatchBytes)
+	transferCount, startOffset := 0, s.journal.Size()
+	for _, batch := range template.Batches {
+		transferCount += len(new(packedbatch.Filter).SelectItems(nil, batch))
+	}
+	for b.Loop() {
+		block := buildChild(new(s.Tip()), 0, 0)
+		block.Batches = template.Batches
+		requireNoError(b, errors.Join(storeBlock(s, block), s.Sync()))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*transferCount), "ns/transfer")
+	b.ReportMetric(float64(s.journal.Size()-startOffset)/float64(b.N*transferCount), "bytes/transfer")
 }
 
 func BenchmarkOpen(b *testing.B) {

@@ -134,7 +134,7 @@ func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 			t.Fatalf("operation %+v failed with %v, but the workload returned %v", *failed, injected, err)
 		}
 		if w.store != nil && isWrite(*failed) && fs.PathBase(fs.PathDir(failed.Path)) == blocksDirectory {
-			_, batchErr := w.store.AppendBatch(nil)
+			batchErr := w.store.AppendBatch(new(PendingBody), nil)
 			for _, laterErr := range []error{batchErr, w.store.AppendBlock(testBlocks[1].Block, nil), w.store.Sync(), w.store.WriteCheckpoint()} {
 				requireError(t, laterErr, injected)
 			}

@@ -62,42 +62,49 @@ func (r *fileReader) readIndexEntry(key indexKey) (indexEntry, error) {
 	return entry, wrapNotFound(err)
 }
 
-func (r *fileReader) readRecord(ref recordRef, recordType byte, value codec.Value) error {
+// readTypedPayload returns a verified payload, which aliases *buffer.
+func (r *fileReader) readTypedPayload(ref recordRef, buffer *[]byte) ([]byte, error) {
 	if err := r.openFile(ref.file); err != nil {
-		return err
-	}
-	payload, err := recordlog.Read(r.file, ref.location)
-	if err == nil {
-		err = decodeRecord(payload, recordType, value)
-	}
-	return wrapNotFound(err)
-}
-
-func (r *fileReader) readUnprunedRecord(ref recordRef) (*blockRecord, error) {
-	record := new(blockRecord)
-	if err := r.readRecord(ref, recordBlock, record); err != nil {
 		return nil, err
 	}
-	if !record.results.isSet() {
-		return nil, ErrNotFound
-	}
-	return record, nil
+	payload, err := recordlog.ReadWithBuffer(r.file, ref.location, buffer)
+	return payload, wrapNotFound(err)
 }
 
-func (r *fileReader) readBlock(ref recordRef) (*types.Block, error) {
-	record, err := r.readUnprunedRecord(ref)
+// readPayload is readTypedPayload without the type.
+func (r *fileReader) readPayload(ref recordRef, recordType byte, buffer *[]byte) ([]byte, error) {
+	payload, err := r.readTypedPayload(ref, buffer)
+	if err == nil {
+		err = wrapNotFound(checkRecordType(payload, recordType))
+	}
 	if err != nil {
 		return nil, err
 	}
-	block := &types.Block{Header: record.header, Votes: record.votes}
-	for _, batchRef := range record.batches {
-		var batch batchRecord
-		if err := r.readRecord(batchRef.recordRef, recordBatch, &batch); err != nil {
-			return nil, err
-		}
-		block.Batches = append(block.Batches, batch)
+	return payload[1:], nil
+}
+
+func (r *fileReader) readRecord(ref recordRef, recordType byte, value codec.Value) error {
+	payload, err := r.readPayload(ref, recordType, new([]byte))
+	if err != nil {
+		return err
 	}
-	return block, r.readRecord(record.results, recordResults, &block.Results)
+	return wrapNotFound(decodeStored(payload, value))
+}
+
+func (r *fileReader) readBlockRecord(ref recordRef, record *blockRecord) error {
+	payload, err := r.readTypedPayload(ref, new([]byte))
+	if err != nil {
+		return err
+	}
+	return wrapNotFound(record.decode(payload))
+}
+
+func (r *fileReader) readBlock(ref recordRef) (*types.Block, error) {
+	var body BodyCache
+	if err := body.load(r, ref); err != nil {
+		return nil, err
+	}
+	return body.readBlock(r)
 }
 
 // readFinality returns nil if entry has no finality record.

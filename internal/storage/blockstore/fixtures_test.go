@@ -2,15 +2,22 @@ package blockstore
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
+	"reflect"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -51,7 +58,12 @@ func buildChild(parent *types.Justification, batchCount, batchBytes int) testBlo
 		View: types.FirstView(countEndedEras(&parent.Header)) + types.View(height), EndsEra: height%7 == 0,
 	}}}
 	for index := range batchCount {
-		block.Batches = append(block.Batches, bytes.Repeat([]byte{byte(height), byte(index)}, batchBytes/2))
+		// Batches that are not well-formed are stored like those of earlier releases.
+		batch := bytes.Repeat([]byte{byte(height), byte(index)}, batchBytes/2)
+		if (height+uint64(index))%4 != 0 || batchCount > 2 {
+			batch = buildBatch(height<<16|uint64(index), batchBytes)
+		}
+		block.Batches = append(block.Batches, batch)
 	}
 	block.Results.Outcomes = make([]types.Outcome, batchCount)
 	finality := &block.proof.Finality
@@ -65,6 +77,47 @@ func buildChild(parent *types.Justification, batchCount, batchBytes int) testBlo
 		block.proof.Changes = []types.Validator{{Stake: height}}
 	}
 	return block
+}
+
+// buildBatch returns plain transfers among 640 members, with random keys, IDs and signatures.
+func buildBatch(seed uint64, sizeBytes int) (batch []byte) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	drawAccount := func() types.Account {
+		return types.Account{Member: fmt.Sprint("member", int(math.Pow(641, random.Float64()))), Number: random.Uint32N(1 << 14)}
+	}
+	for len(batch) < sizeBytes {
+		transfer := types.Transfer{ID: testnet.DrawUUID(random), From: drawAccount(), To: drawAccount(), Amount: 1 + random.Uint64N(1e5)}
+		transaction := types.Transaction{
+			Member: transfer.From.Member, Key: sha256.Sum256([]byte(transfer.From.Member)),
+			Expiry: time.UnixMilli(1e12 + random.Int64N(2000)), Transfers: []types.Transfer{transfer},
+		}
+		batch = append(batch, testnet.Must(transaction.Encode())...)
+		for offset := len(batch) - len(types.Signature{}); offset < len(batch); offset += 8 {
+			binary.LittleEndian.PutUint64(batch[offset:], random.Uint64())
+		}
+	}
+	return batch
+}
+
+// rawBytes is a codec.Value without a length.
+type rawBytes []byte
+
+func (r *rawBytes) Code(c *codec.Coder) { c.Rest((*[]byte)(r)) }
+
+// checkItems fails on a wrong item, and returns the number of batches whose items were not found.
+func checkItems(t testing.TB, s *Store, block *types.Block) (notFoundCount int) {
+	t.Helper()
+	var cache BodyCache
+	for batchIndex, batch := range block.Batches {
+		filter := &packedbatch.Filter{FirstIndex: 3}
+		items, err := s.ReadItems(nil, block.Header.Height, batchIndex, filter, &cache)
+		if errors.Is(err, ErrNotFound) {
+			notFoundCount++
+		} else if err != nil || !reflect.DeepEqual(items, filter.SelectItems(nil, batch)) {
+			t.Fatalf("items of batch %d at height %d are not the stored ones; error: %v", batchIndex, block.Header.Height, err)
+		}
+	}
+	return notFoundCount
 }
 
 func buildState(height uint64) []byte { return bytes.Repeat([]byte{byte(height)}, 5000) }
@@ -101,15 +154,13 @@ func mustOpenStore(t testing.TB, fs vfs.FS) *Store {
 
 // storeBlock writes block as the voting path does.
 func storeBlock(s *Store, block testBlock) error {
-	var refs []BatchRef
+	var body PendingBody
 	for _, batch := range block.Batches[:max(len(block.Batches), 1)-1] {
-		ref, err := s.AppendBatch(batch)
-		if err != nil {
+		if err := s.AppendBatch(&body, batch); err != nil {
 			return err
 		}
-		refs = append(refs, ref)
 	}
-	if err := s.AppendBlock(block.Block, refs); err != nil || !block.proof.Finality.IsFinal() {
+	if err := s.AppendBlock(block.Block, &body); err != nil || !block.proof.Finality.IsFinal() {
 		return err
 	}
 	return s.Finalize(&block.proof.Finality, block.proof.Changes)
@@ -173,6 +224,7 @@ func checkReads(t testing.TB, s *Store) (notFoundCount int) {
 		expected := testBlocks[height]
 		if block, err := s.ReadBlock(height); height > s.PrunedHeight() {
 			compareRead("block", height, block, err, expected.Block)
+			notFoundCount += checkItems(t, s, expected.Block)
 		} else {
 			requireError(t, err, ErrPruned)
 		}
@@ -193,7 +245,7 @@ func checkReads(t testing.TB, s *Store) (notFoundCount int) {
 	}
 	for _, height := range s.ListSnapshots() {
 		state, err := readSnapshot(s, height)
-		compareRead("snapshot", height, (*batchRecord)(&state), err, new(batchRecord(buildState(height))))
+		compareRead("snapshot", height, (*rawBytes)(&state), err, new(rawBytes(buildState(height))))
 	}
 	return notFoundCount
 }

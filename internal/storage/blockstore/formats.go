@@ -20,7 +20,9 @@ var (
 	stateFormat     = recordlog.Format{Name: "marrow-state", Version: 1}
 	// Other files hold the locations of a block log's records, so its migrations must
 	// be nil: a new version adds record types.
-	blockLogFormat = recordlog.Format{Name: "network", Version: 1, IsReplaceable: true}
+	blockLogFormat = recordlog.Format{
+		Name: "network", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil}, IsReplaceable: true,
+	}
 )
 
 // selectFormat returns version 1, which has the same bytes, until the tip has a protocol version that the

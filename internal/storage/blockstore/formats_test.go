@@ -19,8 +19,11 @@ func TestStoredValuesHaveGoldenBytes(t *testing.T) {
 		encoded      []byte
 		expectedHash string
 	}{
-		"index entry":       {encodeIndexEntry(indexEntry{key: newHeightKey(1), block: newRef(10), finality: newRef(20)}), "ff23adc135391927"},
-		"block record":      {codec.Encode(&blockRecord{batches: []BatchRef{{newRef(10)}}, results: newRef(20)}), "31c3dccf35fd9d97"},
+		"index entry":  {encodeIndexEntry(indexEntry{key: newHeightKey(1), block: newRef(10), finality: newRef(20)}), "ff23adc135391927"},
+		"block record": {codec.Encode(&blockRecord{batches: []batchRef{{recordRef: newRef(10)}}, results: newRef(20)}), "31c3dccf35fd9d97"},
+		"packed block record": {codec.Encode(&packedBlockRecord{
+			batches: []batchRef{{newRef(10), 1, 2}}, results: newRef(20), dictionary: newRef(30),
+		}), "7469a6e94ab85f7c"},
 		"snapshot manifest": {codec.Encode(&storedManifest{SnapshotManifest{Root: types.Hash{1}}, []types.Hash{{2}}}), "35e03f8acab0ec76"},
 		"extent list":       {codec.Encode(&extentList{{1, 2, 3, types.Hash{4}}}), "ef4bd028cf8258a7"},
 		"checkpoint": {codec.Encode(&checkpoint{

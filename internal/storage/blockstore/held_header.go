@@ -22,5 +22,5 @@ func (s *Store) ReadHeldHeader(hash types.Hash) (*types.Header, error) {
 	files := fileReader{layout: &s.layout}
 	defer files.closeFile()
 	var record blockRecord
-	return &record.header, files.readRecord(candidates[index].block, recordBlock, &record)
+	return &record.header, files.readBlockRecord(candidates[index].block, &record)
 }

@@ -156,7 +156,7 @@ func (w *historyWriter) appendBlock(block HistoryBlock) {
 	if block.IsPruned {
 		entry.block = w.log.appendPrunedBlock(&block.Header, &block.Votes)
 	} else {
-		entry.block = w.log.appendBlock(block.Block, nil)
+		entry.block = w.log.appendBlock(block.Block, new(PendingBody))
 	}
 	if len(block.Certificates) > 0 {
 		proof := types.EraProof{Finality: types.Justification{Header: block.Header, Certificates: block.Certificates}}

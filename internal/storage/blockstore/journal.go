@@ -11,26 +11,22 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// AppendBatch writes one batch of a block that is still arriving, and starts its
-// writeback.
-func (s *Store) AppendBatch(batch []byte) (BatchRef, error) {
+// AppendBatch writes the next batch of body, and starts its writeback.
+func (s *Store) AppendBatch(body *PendingBody, batch []byte) error {
+	packed := body.encoder.Pack(batch)
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
-	var ref BatchRef
-	err := s.runWrite(func() error {
-		ref.recordRef = s.journal.appendRecord(recordBatch, batch)
+	return s.runWrite(func() error {
+		s.journal.appendBatch(body, batch, packed)
 		return cmp.Or(s.journal.err, s.journal.StartWriteback(recordlog.WritebackAsync))
 	})
-	return ref, err
 }
 
-// AppendBlock stores a candidate. refs locate its first batches, and the others
+// AppendBlock stores a candidate. body, unless nil, has its first batches, and the others
 // are written now. It ignores a block that is stored or not above the tip.
-func (s *Store) AppendBlock(block *types.Block, refs []BatchRef) error {
-	for index, ref := range refs {
-		if index >= len(block.Batches) || int(ref.location.Length) != 1+len(block.Batches[index]) {
-			return fmt.Errorf("refs[%d] does not match a batch of block %d", index, block.Header.Height)
-		}
+func (s *Store) AppendBlock(block *types.Block, body *PendingBody) error {
+	if body = cmp.Or(body, new(PendingBody)); !body.isPrefixOf(block) {
+		return fmt.Errorf("the %d written batches are not the first of block %d", len(body.batches), block.Header.Height)
 	}
 	s.journalMutex.Lock()
 	defer s.journalMutex.Unlock()
@@ -41,7 +37,7 @@ func (s *Store) AppendBlock(block *types.Block, refs []BatchRef) error {
 		return s.Err()
 	}
 	return s.runWrite(func() error {
-		if ref := s.journal.appendBlock(block, refs); s.journal.err == nil {
+		if ref := s.journal.appendBlock(block, body); s.journal.err == nil {
 			s.runLocked(func() {
 				s.state.addCandidate(&block.Header, hash, ref)
 				s.state.journalOffset = s.journal.Size()

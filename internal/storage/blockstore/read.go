@@ -55,47 +55,44 @@ func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntr
 	return zero, fmt.Errorf("%v: %w", key, err)
 }
 
-// readBody is readIndexed for the records that pruning removes.
-func readBody[T any](s *Store, height uint64, read func(*fileReader, indexEntry) (T, error)) (value T, err error) {
+// readBody calls read after it has loaded body with the block at height, unless that is pruned.
+func readBody[T any](s *Store, height uint64, body *BodyCache, read func(*fileReader) (T, error)) (value T, err error) {
 	if height > 0 && height <= s.PrunedHeight() {
 		return value, fmt.Errorf("block %d: %w", height, ErrPruned)
 	}
-	return readIndexed(s, newHeightKey(height), read)
+	return readIndexed(s, newHeightKey(height), func(files *fileReader, entry indexEntry) (T, error) {
+		if err := body.load(files, entry.block); err != nil {
+			return value, err
+		}
+		return read(files)
+	})
 }
 
 // ReadBlock returns the finalized block at height. Height 0 has only a header.
 func (s *Store) ReadBlock(height uint64) (*types.Block, error) {
-	return readBody(s, height, func(files *fileReader, entry indexEntry) (*types.Block, error) {
-		return files.readBlock(entry.block)
-	})
+	var body BodyCache
+	return readBody(s, height, &body, body.readBlock)
 }
 
 // ReadBatch returns one batch of the finalized block at height.
 func (s *Store) ReadBatch(height uint64, index int) ([]byte, error) {
-	return readBody(s, height, func(files *fileReader, entry indexEntry) ([]byte, error) {
-		record, err := files.readUnprunedRecord(entry.block)
+	var body BodyCache
+	return readBody(s, height, &body, func(files *fileReader) ([]byte, error) {
+		ref, err := body.getBatchRef(index)
 		if err != nil {
 			return nil, err
 		}
-		if index < 0 || index >= len(record.batches) {
-			return nil, fmt.Errorf("batch index %d is out of range for %d batches", index, len(record.batches))
-		}
-		var batch batchRecord
-		err = files.readRecord(record.batches[index].recordRef, recordBatch, &batch)
-		return batch, err
+		return body.readBatch(files, ref)
 	})
 }
 
 // ReadBatchHashes returns the SHA-256 of each batch of the finalized block at height. It reads them one at a time.
 func (s *Store) ReadBatchHashes(height uint64) ([]types.Hash, error) {
-	return readBody(s, height, func(files *fileReader, entry indexEntry) (hashes []types.Hash, _ error) {
-		record, err := files.readUnprunedRecord(entry.block)
-		if err != nil {
-			return nil, err
-		}
-		for _, batchRef := range record.batches {
-			var batch batchRecord
-			if err := files.readRecord(batchRef.recordRef, recordBatch, &batch); err != nil {
+	var body BodyCache
+	return readBody(s, height, &body, func(files *fileReader) (hashes []types.Hash, _ error) {
+		for index := range body.record.batches {
+			batch, err := body.readBatch(files, &body.record.batches[index])
+			if err != nil {
 				return nil, err
 			}
 			hashes = append(hashes, sha256.Sum256(batch))
@@ -109,7 +106,7 @@ func (s *Store) ReadBatchHashes(height uint64) ([]types.Hash, error) {
 func (s *Store) ReadBlockWithoutBody(height uint64) (*types.Block, error) {
 	return readIndexed(s, newHeightKey(height), func(files *fileReader, entry indexEntry) (*types.Block, error) {
 		var record blockRecord
-		err := files.readRecord(entry.block, recordBlock, &record)
+		err := files.readBlockRecord(entry.block, &record)
 		return &types.Block{Header: record.header, Votes: record.votes}, err
 	})
 }

@@ -16,6 +16,10 @@ const (
 	recordBlock
 	// recordFinality is a types.EraProof, with no changes unless it ends an era.
 	recordFinality
+	// The remaining types are those of a block with a packed batch.
+	recordPackedBatch
+	recordDictionary
+	recordPackedBlock
 )
 
 // recordRef locates a record. The zero value refers to none.
@@ -31,33 +35,69 @@ func (r *recordRef) Code(c *codec.Coder) {
 
 func (r *recordRef) isSet() bool { return r.file.kind != 0 }
 
-// BatchRef locates a batch that AppendBatch wrote.
-type BatchRef struct{ recordRef }
-
 // blockRecord is a block whose body is in other records.
 type blockRecord struct {
 	header  types.Header
 	votes   types.Votes
-	batches []BatchRef
-	// results is not set if the body is pruned.
-	results recordRef
+	batches []batchRef
+	// results is not set if the body is pruned, and dictionary only if a batch is packed.
+	results, dictionary recordRef
 }
 
+// Code defines the layout of recordBlock.
 func (r *blockRecord) Code(c *codec.Coder) {
+	r.codeFields(c, func(batch *batchRef) { batch.recordRef.Code(c) })
+}
+
+func (r *blockRecord) codeFields(c *codec.Coder, codeBatch func(*batchRef)) {
 	r.header.Code(c)
 	r.votes.Code(c)
-	codec.Slice(c, &r.batches, types.MaxBatchesPerBlock)
+	codec.SliceFunc(c, &r.batches, types.MaxBatchesPerBlock, codeBatch)
 	r.results.Code(c)
 }
 
-// batchRecord decodes without copying.
-type batchRecord []byte
+func (r *blockRecord) hasPackedBatch() bool {
+	return slices.ContainsFunc(r.batches, func(batch batchRef) bool { return batch.isPacked() })
+}
 
-func (r *batchRecord) Code(c *codec.Coder) { c.Rest((*[]byte)(r)) }
+// listBodyRefs returns the records that the block needs.
+func (r *blockRecord) listBodyRefs() []recordRef {
+	refs := []recordRef{r.results}
+	for _, batch := range r.batches {
+		refs = append(refs, batch.recordRef)
+	}
+	if r.dictionary.isSet() {
+		refs = append(refs, r.dictionary)
+	}
+	return refs
+}
 
-func decodeRecord(payload []byte, recordType byte, value codec.Value) error {
+// decode replaces r with a record of either type.
+func (r *blockRecord) decode(payload []byte) error {
+	if *r = (blockRecord{}); len(payload) > 0 && payload[0] == recordPackedBlock {
+		return decodeRecord(payload, recordPackedBlock, (*packedBlockRecord)(r))
+	}
+	return decodeRecord(payload, recordBlock, r)
+}
+
+// packedBlockRecord has the layout of recordPackedBlock.
+type packedBlockRecord blockRecord
+
+func (r *packedBlockRecord) Code(c *codec.Coder) {
+	(*blockRecord)(r).codeFields(c, func(batch *batchRef) { batch.Code(c) })
+	r.dictionary.Code(c)
+}
+
+func checkRecordType(payload []byte, recordType byte) error {
 	if len(payload) == 0 || payload[0] != recordType {
 		return fmt.Errorf("record does not have type %d: %w", recordType, ErrDamaged)
+	}
+	return nil
+}
+
+func decodeRecord(payload []byte, recordType byte, value codec.Value) error {
+	if err := checkRecordType(payload, recordType); err != nil {
+		return err
 	}
 	return decodeStored(payload[1:], value)
 }
@@ -78,22 +118,12 @@ type recordWriter struct {
 	err  error
 }
 
-func (w *recordWriter) appendRecord(recordType byte, payload []byte) recordRef {
+func (w *recordWriter) appendRecord(recordType byte, parts ...[]byte) recordRef {
 	ref := recordRef{file: w.file}
 	if w.err == nil {
-		ref.location, w.err = w.Append([]byte{recordType}, payload)
+		ref.location, w.err = w.Append(append([][]byte{{recordType}}, parts...)...)
 	}
 	return ref
-}
-
-// appendBlock writes block, except for its first len(refs) batches.
-func (w *recordWriter) appendBlock(block *types.Block, refs []BatchRef) recordRef {
-	record := blockRecord{header: block.Header, votes: block.Votes, batches: slices.Clone(refs)}
-	for _, batch := range block.Batches[len(refs):] {
-		record.batches = append(record.batches, BatchRef{w.appendRecord(recordBatch, batch)})
-	}
-	record.results = w.appendRecord(recordResults, codec.Encode(&block.Results))
-	return w.appendRecord(recordBlock, codec.Encode(&record))
 }
 
 func (w *recordWriter) appendPrunedBlock(header *types.Header, votes *types.Votes) recordRef {

@@ -169,7 +169,7 @@ func (r *recovery) applyRecord(ref recordRef, payload []byte) {
 	var block blockRecord
 	var proof types.EraProof
 	switch {
-	case decodeRecord(payload, recordBlock, &block) == nil:
+	case block.decode(payload) == nil:
 		if hash := block.header.Hash(); r.state.isNewCandidate(block.header.Height, hash) && r.hasBody(&block) {
 			r.state.addCandidate(&block.header, hash, ref)
 		}
@@ -187,10 +187,10 @@ func (r *recovery) applyRecord(ref recordRef, payload []byte) {
 // hasBody reports whether no body record of block was lost. A power loss can
 // keep a later page of the journal and drop an earlier one.
 func (r *recovery) hasBody(block *blockRecord) bool {
-	for _, ref := range append(block.batches, BatchRef{block.results}) {
+	for _, ref := range block.listBodyRefs() {
 		precedesScan := ref.file.group < r.state.journalGroup ||
 			(ref.file.group == r.state.journalGroup && ref.location.Offset < r.state.journalOffset)
-		if !precedesScan && !r.isIntact[ref.recordRef] {
+		if !precedesScan && !r.isIntact[ref] {
 			return false
 		}
 	}

@@ -52,8 +52,10 @@ func TestCandidatesSurviveRestartUntilTheirBranchLoses(t *testing.T) {
 func TestInvalidArgumentsAreRefusedAndNotSticky(t *testing.T) {
 	s, _ := newExtendedStore(t, 2)
 	_, batchErr := s.ReadBatch(2, 2)
+	var otherBody PendingBody
+	requireNoError(t, s.AppendBatch(&otherBody, []byte("other")))
 	for name, err := range map[string]error{
-		"ref of another batch":   s.AppendBlock(testBlocks[4].Block, []BatchRef{testnet.Must(s.AppendBatch([]byte("other")))}),
+		"body of another block":  s.AppendBlock(testBlocks[4].Block, &otherBody),
 		"history above the tip":  s.AppendHistory([]HistoryBlock{{Block: testBlocks[3].Block}}, nil),
 		"snapshot below the tip": installSnapshot(s, 1),
 		"batch index":            batchErr,
@@ -260,13 +262,22 @@ func FuzzDecodeStoredRecords(f *testing.F) {
 	s, _ := newExtendedStore(f, 8)
 	f.Add(codec.Encode(&s.state))
 	f.Add(codec.Encode(new(s.pendingEntries[newHeightKey(7)])))
-	f.Add(codec.Encode(&blockRecord{votes: testBlocks[2].Votes, batches: make([]BatchRef, 2)}))
+	f.Add(codec.Encode(&blockRecord{votes: testBlocks[2].Votes, batches: make([]batchRef, 2)}))
 	f.Add(codec.Encode(&storedManifest{SnapshotManifest{Finality: s.Tip()}, make([]types.Hash, 2)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for _, value := range []codec.Value{new(checkpoint), new(indexEntry), new(blockRecord), new(storedManifest), new(extentList)} {
+		for _, value := range []codec.Value{new(checkpoint), new(indexEntry), new(blockRecord), new(packedBlockRecord), new(storedManifest), new(extentList)} {
 			if decodeStored(payload, value) == nil && !bytes.Equal(codec.Encode(value), payload) {
 				t.Errorf("%T does not encode to its input", value)
 			}
 		}
 	})
+}
+
+func TestHeaderOfAPackedCandidateIsHeld(t *testing.T) {
+	s, _ := newExtendedStore(t, 1)
+	expected := testBlocks[2].Header
+	requireNoError(t, s.AppendBlock(testBlocks[2].Block, nil))
+	if header, err := s.ReadHeldHeader(expected.Hash()); err != nil || *header != expected {
+		t.Fatalf("header is %+v with error %v, expected %+v", header, err, expected)
+	}
 }

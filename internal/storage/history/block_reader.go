@@ -2,14 +2,18 @@ package history
 
 import (
 	"fmt"
-	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/types"
 )
 
+// windowGrowth is the factor by which consecutive reads in one batch grow.
+const windowGrowth = 8
+
 // blockReader reads parts of blocks for one query. It caches one block's layout,
-// one group and one batch's items, so ascending reads cost each of them once.
+// one group and some items, so ascending reads cost each of them once.
 type blockReader struct {
 	index  *Index
 	layout *blockLayout
@@ -17,11 +21,13 @@ type blockReader struct {
 	remote *outcomeFetcher
 	// recent is the current block if that is still in memory.
 	recent *ledger.Finalized
-	// items are consecutive items of batch, which is at batchIndex unless items is
-	// empty. They start at index firstItem.
-	batch                 []byte
-	items                 []types.RawItem
-	batchIndex, firstItem int
+	body   blockstore.BodyCache
+	// items are consecutive items of the current block. The next read in their batch loads windowItems.
+	items       []types.BlockItem
+	windowItems int
+	// wholeBatch, unless nil, is the current block's batch at wholeBatchIndex, from memory or an archive.
+	wholeBatch      []byte
+	wholeBatchIndex int
 	// group is the one at groupIndex, unless it is empty.
 	group      itemGroup
 	groupIndex int
@@ -32,6 +38,7 @@ func (r *blockReader) seekBlock(height uint64) (err error) {
 	if r.layout == nil || r.layout.header.Height != height {
 		r.layout, err = r.index.readLayout(height)
 		r.recent, r.items, r.group = r.index.published.findRecent(height), r.items[:0], itemGroup{}
+		r.wholeBatch = nil
 	}
 	return err
 }
@@ -65,16 +72,23 @@ func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
 	if err := r.layout.checkItemIndex(index); err != nil {
 		return types.BlockItem{}, err
 	}
-	if index < r.firstItem || index >= r.firstItem+len(r.items) {
-		if err := r.seekItem(index); err != nil {
-			return types.BlockItem{}, err
-		}
-	}
-	if err := r.loadGroup(index / groupItems); err != nil {
+	if err := r.loadItems(index, index+1); err != nil {
 		return types.BlockItem{}, err
 	}
-	outcome := types.Outcome(r.group.outcomes[index%groupItems])
-	return types.BlockItem{RawItem: r.items[index-r.firstItem], Index: index, BatchIndex: r.batchIndex, Outcome: outcome}, nil
+	item := r.items[index-r.items[0].Index]
+	return item, r.loadOutcome(&item)
+}
+
+// loadOutcome sets the outcome of an item of the current block.
+func (r *blockReader) loadOutcome(item *types.BlockItem) error {
+	if item.Outcome = types.OutcomeSettled; int(r.layout.settledCount) == r.layout.countItems() {
+		return nil
+	}
+	err := r.loadGroup(item.Index / groupItems)
+	if err == nil {
+		item.Outcome = types.Outcome(r.group.outcomes[item.Index%groupItems])
+	}
+	return err
 }
 
 func (r *blockReader) loadGroup(groupIndex int) error {
@@ -94,46 +108,53 @@ func (r *blockReader) loadGroup(groupIndex int) error {
 	})
 }
 
-// seekItem loads the items from index to the end of its subtree, which is all that
-// one receipt needs. A query that continues in the batch gets the whole batch.
-func (r *blockReader) seekItem(index int) error {
+// loadItems makes items include the one at index. If they do not yet, it loads those up to endIndex or
+// the end of the batch. Each further read in one batch loads more, so that dense queries need few.
+func (r *blockReader) loadItems(index, endIndex int) (err error) {
+	if len(r.items) > 0 && index >= r.items[0].Index && index-r.items[0].Index < len(r.items) {
+		return nil
+	}
 	batchIndex := r.layout.findBatch(index)
-	if r.hasBatch(batchIndex) {
-		return r.loadBatch(batchIndex)
-	}
-	return r.loadItems(batchIndex, index, min(index-index%subtreeLeaves+subtreeLeaves, r.layout.getFirstItem(batchIndex+1)))
-}
-
-func (r *blockReader) hasBatch(batchIndex int) bool {
-	return len(r.items) > 0 && r.batchIndex == batchIndex
-}
-
-func (r *blockReader) loadBatch(batchIndex int) error {
-	return r.loadItems(batchIndex, r.layout.getFirstItem(batchIndex), r.layout.getFirstItem(batchIndex+1))
-}
-
-// loadItems loads the block's items from firstItem to endItem, which is exclusive.
-func (r *blockReader) loadItems(batchIndex, firstItem, endItem int) (err error) {
-	if !r.hasBatch(batchIndex) {
-		r.batch, err = r.readBatch(batchIndex)
-	}
-	r.batchIndex, r.firstItem, r.items = batchIndex, firstItem, slices.Grow(r.items[:0], endItem-firstItem)
-	if err != nil {
-		return err
+	if len(r.items) == 0 || r.items[0].BatchIndex != batchIndex {
+		r.windowItems = 1
 	}
 	batchStart := r.layout.getFirstItem(batchIndex)
-	for index, item := range types.BatchItems(r.batch) {
-		if batchStart+index == endItem {
-			break
-		} else if batchStart+index >= firstItem {
-			r.items = append(r.items, item)
-		}
-	}
-	if len(r.items) != endItem-firstItem {
+	endIndex = min(max(endIndex, index+r.windowItems), r.layout.getFirstItem(batchIndex+1))
+	r.windowItems = windowGrowth * (endIndex - index)
+	filter := packedbatch.Filter{FirstIndex: index - batchStart, EndIndex: endIndex - batchStart}
+	if r.items, err = r.readItems(r.items, batchIndex, &filter); err == nil && len(r.items) != endIndex-index {
 		r.items = r.items[:0]
-		return r.index.explainFailure(r.layout.header.Height, fmt.Errorf("batch %d has fewer than %d items", batchIndex, endItem-batchStart))
+		err = fmt.Errorf("batch %d has fewer than %d items", batchIndex, filter.EndIndex)
+		return r.index.explainFailure(r.layout.header.Height, err)
 	}
-	return nil
+	return err
+}
+
+// readItems overwrites buffer with the items that filter selects in a batch of the current block.
+// They have no outcomes.
+func (r *blockReader) readItems(
+	buffer []types.BlockItem, batchIndex int, filter *packedbatch.Filter,
+) (items []types.BlockItem, err error) {
+	height, hasWholeBatch := r.layout.header.Height, r.wholeBatch != nil && r.wholeBatchIndex == batchIndex
+	if r.recent == nil && !hasWholeBatch {
+		items, err = r.index.source.ReadItems(buffer[:0], height, batchIndex, filter, &r.body)
+	}
+	if r.recent != nil || hasWholeBatch || err != nil {
+		if !hasWholeBatch {
+			if r.wholeBatch, err = r.readBatch(batchIndex); err != nil {
+				return buffer[:0], err
+			}
+		}
+		items, r.wholeBatchIndex = filter.SelectItems(buffer[:0], r.wholeBatch), batchIndex
+	}
+	batchStart := r.layout.getFirstItem(batchIndex)
+	for index := range items {
+		items[index].Index, items[index].BatchIndex = batchStart+items[index].Index, batchIndex
+	}
+	if len(items) > 0 && items[len(items)-1].Index >= r.layout.getFirstItem(batchIndex+1) {
+		return buffer[:0], r.index.explainFailure(height, fmt.Errorf("batch %d has more items than its layout", batchIndex))
+	}
+	return items, nil
 }
 
 // ReadOwnBlock returns the finalized block at height, from the store or else the own archive.

@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/types"
 )
 
@@ -16,7 +17,7 @@ var errScanStopped = errors.New("the consumer stopped the scan")
 // ScanSelected yields, in order, the entries that debit or credit an account of
 // selector, from the entry position from through lastHeight, or through the finalized
 // height if that is lower. It ends after an error, and never skips a missing block.
-// While the consumer runs, it holds one batch and no lock.
+// While the consumer runs, it holds at most one batch, and no lock.
 func (x *Index) ScanSelected(selector types.AccountSelector, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{selector: selector, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
 }
@@ -118,6 +119,7 @@ func (s *entryScanner) visitChunk(position uint64) error {
 type entryReader struct {
 	blockReader
 	selector types.AccountSelector
+	selected []types.BlockItem
 	entries  []types.Entry
 }
 
@@ -137,32 +139,21 @@ func (r *entryReader) readChunk(height uint64, chunk int) ([]types.Entry, error)
 	return r.entries, nil
 }
 
-func (r *entryReader) readBatchEntries(height uint64, batchIndex int) ([]types.Entry, error) {
+func (r *entryReader) readBatchEntries(height uint64, batchIndex int) (_ []types.Entry, err error) {
 	r.recent = r.index.published.findRecent(height)
-	if err := r.loadBatch(batchIndex); err != nil {
+	if r.selected, err = r.readItems(r.selected, batchIndex, &packedbatch.Filter{Accounts: r.selector}); err != nil {
 		return nil, err
 	}
-	for index := range r.items {
-		if !mayInvolve(&r.items[index], &r.selector) {
-			continue
-		}
-		item, err := r.readItem(Position{height, uint32(r.firstItem + index)})
-		if err != nil {
+	for index := range r.selected {
+		item := &r.selected[index]
+		if err := r.loadOutcome(item); err != nil {
 			return nil, err
 		}
-		if entry, hasEntry := r.layout.results.BuildItemEntry(height, &item); hasEntry {
+		if entry, hasEntry := r.layout.results.BuildItemEntry(height, item); hasEntry {
 			r.appendIfSelected(&entry)
 		}
 	}
 	return r.entries, nil
-}
-
-// mayInvolve excludes other accounts' transfers before their entries are allocated.
-func mayInvolve(item *types.RawItem, selector *types.AccountSelector) bool {
-	isSelected := func(member []byte, number uint32) bool {
-		return (selector.IsWildcard || number == selector.Number) && string(member) == selector.Member
-	}
-	return selector.Member == "" || item.Kind == types.ItemOperation || isSelected(item.Member, item.FromNumber) || isSelected(item.ToMember, item.ToNumber)
 }
 
 func (r *entryReader) appendIfSelected(entry *types.Entry) {

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/types"
 )
 
@@ -206,6 +207,13 @@ func (s *fakeStore) ReadBatch(height uint64, index int) ([]byte, error) {
 		return nil, blockstore.ErrPruned
 	}
 	return readFake(s, height, func(f *ledger.Finalized) []byte { return f.Block.Batches[index] })
+}
+
+func (s *fakeStore) ReadItems(
+	items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, _ *blockstore.BodyCache,
+) ([]types.BlockItem, error) {
+	batch, err := s.ReadBatch(height, batchIndex)
+	return filter.SelectItems(items, batch), err
 }
 
 func (s *fakeStore) ReadBatchHashes(height uint64) ([]types.Hash, error) {

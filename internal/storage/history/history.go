@@ -21,6 +21,8 @@ import (
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/archive"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )
@@ -45,6 +47,10 @@ type Source interface {
 	ReadBlock(height uint64) (*types.Block, error)
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadBatch(height uint64, index int) ([]byte, error)
+	// ReadItems appends the items that filter selects in one batch, with their indexes in it.
+	ReadItems(
+		items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, cache *blockstore.BodyCache,
+	) ([]types.BlockItem, error)
 	ReadBatchHashes(height uint64) ([]types.Hash, error)
 	ReadFinalityProof(height uint64) (*types.FinalityProof, error)
 

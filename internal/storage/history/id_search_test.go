@@ -158,3 +158,21 @@ func TestPrunedNodeCoversOnlyItsOwnMember(t *testing.T) {
 		}
 	}
 }
+
+func TestListMemberIDsHasEachFirstUse(t *testing.T) {
+	t.Parallel()
+	n := newKeeperNode(t, vfs.NewMem(), 20)
+	n.advanceTo(20)
+	for _, finalized := range n.store.chain {
+		var expected []UsedID
+		height := finalized.Block.Header.Height
+		for item := range finalized.Block.Items() {
+			if item.Outcome.IsFirstUse() && string(item.Member) == "bolt" {
+				expected = append(expected, UsedID{item.Digest(), Position{height, uint32(item.Index)}})
+			}
+		}
+		if actual, err := n.ListMemberIDs("bolt", height); err != nil || !slices.Equal(actual, expected) {
+			t.Fatalf("block %d has %d IDs with error %v, expected %d", height, len(actual), err, len(expected))
+		}
+	}
+}

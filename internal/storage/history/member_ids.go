@@ -3,6 +3,8 @@ package history
 import (
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/internal/storage/packedbatch"
+	"marlowe.example/marrow/types"
 )
 
 func (m *manifest) isOwnMember(member string) bool { return member != "" && member == m.member }
@@ -49,4 +51,33 @@ func (m *memtable) selectMemberIDs(ordinal uint64) *table.Memory {
 	selected.Reserve(uint64(len(records)))
 	selected.Insert(records)
 	return selected
+}
+
+// UsedID is an ID with the position of the item that has used it.
+type UsedID struct {
+	Digest   types.IDDigest
+	Position Position
+}
+
+// ListMemberIDs returns the IDs that member has used in the block at height. It reads only that member's items.
+func (x *Index) ListMemberIDs(member string, height uint64) (ids []UsedID, err error) {
+	reader := blockReader{index: x}
+	if err := reader.seekBlock(height); err != nil {
+		return nil, err
+	}
+	var items []types.BlockItem
+	for batchIndex := range reader.layout.batchEnds {
+		if items, err = reader.readItems(items, batchIndex, &packedbatch.Filter{Sender: member}); err != nil {
+			return nil, err
+		}
+		for index := range items {
+			item := &items[index]
+			if err := reader.loadOutcome(item); err != nil {
+				return nil, err
+			} else if item.Outcome.IsFirstUse() {
+				ids = append(ids, UsedID{item.Digest(), Position{height, uint32(item.Index)}})
+			}
+		}
+	}
+	return ids, nil
 }

@@ -157,11 +157,15 @@ func (r *outcomeReader) loadSubtree(firstItem int) error {
 	height, itemCount := r.layout.header.Height, r.layout.countItems()
 	leaves := make([][32]byte, min(subtreeLeaves, itemCount-firstItem))
 	r.subtree, r.subtreeItems = nil, slices.Grow(r.subtreeItems[:0], len(leaves))
+	if err := r.loadGroup(firstItem / groupItems); err != nil {
+		return err
+	}
 	for index := range leaves {
-		item, err := r.readItem(Position{height, uint32(firstItem + index)})
-		if err != nil {
+		if err := r.loadItems(firstItem+index, firstItem+len(leaves)); err != nil {
 			return err
 		}
+		item := r.items[firstItem+index-r.items[0].Index]
+		item.Outcome = types.Outcome(r.group.outcomes[item.Index%groupItems])
 		leaves[index], r.subtreeItems = item.HashOutcome(r.finality.ProvenHeader().Rules(), item.Outcome), append(r.subtreeItems, item)
 	}
 	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)

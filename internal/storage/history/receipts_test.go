@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/types"
 )
 
@@ -25,6 +27,13 @@ func (s *trackedStore) ReadBatch(height uint64, index int) ([]byte, error) {
 		s.batches = append(s.batches, weak.Make(&batch[0]))
 	}
 	return batch, err
+}
+
+func (s *trackedStore) ReadItems(
+	items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, _ *blockstore.BodyCache,
+) ([]types.BlockItem, error) {
+	batch, err := s.ReadBatch(height, batchIndex)
+	return filter.SelectItems(items, batch), err
 }
 
 func (s *trackedStore) listPositions() []Position {

@@ -198,7 +198,7 @@ func (l *Log) Read(location Location) ([]byte, error) { return l.ReadWithBuffer(
 // ReadWithBuffer is like Read, but the payload aliases *buffer, which it
 // overwrites and grows as needed.
 func (l *Log) ReadWithBuffer(location Location, buffer *[]byte) ([]byte, error) {
-	payload, err := readPayload(l.file, location, buffer)
+	payload, err := ReadWithBuffer(l.file, location, buffer)
 	if err != nil {
 		return nil, err
 	}

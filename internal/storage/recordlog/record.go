@@ -108,11 +108,11 @@ func readRecord(file io.ReaderAt, location Location, buffer []byte) ([]byte, err
 
 // Read returns the payload at location in file, or ErrDamaged, or an I/O error.
 func Read(file io.ReaderAt, location Location) ([]byte, error) {
-	var buffer []byte
-	return readPayload(file, location, &buffer)
+	return ReadWithBuffer(file, location, new([]byte))
 }
 
-func readPayload(file io.ReaderAt, location Location, buffer *[]byte) ([]byte, error) {
+// ReadWithBuffer is like Read, but the payload aliases *buffer, which it overwrites and grows as needed.
+func ReadWithBuffer(file io.ReaderAt, location Location, buffer *[]byte) ([]byte, error) {
 	record, err := readRecord(file, location, *buffer)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,127 @@
+package blockstore
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"marlowe.example/marrow/internal/storage/packedbatch"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/types"
+)
+
+// BodyCache has what the reads of one block's batches share, and their buffers. It holds no file.
+// The zero value is empty.
+type BodyCache struct {
+	// record is valid if isLoaded is set.
+	record     blockRecord
+	isLoaded   bool
+	dictionary packedbatch.Dictionary
+	directory  packedbatch.Directory
+	items      packedbatch.ItemReader
+
+	dictionaryBuffer, batchBuffer []byte
+}
+
+// load reads the block record at ref, and the dictionary.
+func (c *BodyCache) load(files *fileReader, ref recordRef) error {
+	c.isLoaded = false
+	if err := files.readBlockRecord(ref, &c.record); err != nil {
+		return err
+	} else if !c.record.results.isSet() {
+		return ErrNotFound
+	}
+	if c.record.dictionary.isSet() {
+		encoded, err := files.readPayload(c.record.dictionary, recordDictionary, &c.dictionaryBuffer)
+		if err == nil {
+			err = wrapNotFound(c.dictionary.Load(encoded))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	c.isLoaded = true
+	return nil
+}
+
+func (c *BodyCache) getBatchRef(batchIndex int) (*batchRef, error) {
+	if batchIndex < 0 || batchIndex >= len(c.record.batches) {
+		return nil, fmt.Errorf("batch index %d is out of range for %d batches", batchIndex, len(c.record.batches))
+	}
+	return &c.record.batches[batchIndex], nil
+}
+
+// readBatch returns new memory.
+func (c *BodyCache) readBatch(files *fileReader, ref *batchRef) ([]byte, error) {
+	if !ref.isPacked() {
+		return files.readPayload(ref.recordRef, recordBatch, new([]byte))
+	}
+	packed, err := files.readPayload(ref.recordRef, recordPackedBatch, &c.batchBuffer)
+	if err != nil {
+		return nil, err
+	}
+	directoryBytes := min(int(ref.directoryBytes), len(packed))
+	if err := c.directory.Load(packed[:directoryBytes], &c.dictionary); err != nil {
+		return nil, wrapNotFound(err)
+	}
+	batch, err := c.directory.Unpack(packed[directoryBytes:])
+	return batch, wrapNotFound(err)
+}
+
+func (c *BodyCache) readItems(
+	files *fileReader, items []types.BlockItem, batchIndex int, filter *packedbatch.Filter,
+) ([]types.BlockItem, error) {
+	ref, err := c.getBatchRef(batchIndex)
+	if err != nil {
+		return nil, err
+	} else if !ref.isPacked() {
+		batch, err := c.readBatch(files, ref)
+		return filter.SelectItems(items, batch), err
+	} else if err := files.openFile(ref.file); err != nil {
+		return nil, err
+	}
+	const typeBytes, paddingBytes = 1, 8
+	start, directoryBytes := int64(ref.location.Offset)+recordlog.FrameBytes+typeBytes, int(ref.directoryBytes)
+	c.batchBuffer = slices.Grow(c.batchBuffer[:0], directoryBytes+paddingBytes)[:directoryBytes]
+	if count, err := files.file.ReadAt(c.batchBuffer, start); count < directoryBytes {
+		return nil, wrapNotFound(err)
+	} else if packedbatch.ComputeChecksum(c.batchBuffer) != ref.directoryChecksum {
+		return nil, wrapNotFound(fmt.Errorf("directory of batch %d fails its checksum: %w", batchIndex, ErrDamaged))
+	} else if err := c.directory.Load(c.batchBuffer, &c.dictionary); err != nil {
+		return nil, wrapNotFound(err)
+	}
+	payload := io.NewSectionReader(files.file, start+int64(directoryBytes), int64(ref.location.Length))
+	items, err = c.items.ReadItems(items, &c.directory, payload, filter)
+	return items, wrapNotFound(err)
+}
+
+// ReadItems appends the items that filter selects in one batch of the finalized block at height, with
+// their indexes in the batch. Of a packed batch it reads only the directory and those items.
+func (s *Store) ReadItems(
+	items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, cache *BodyCache,
+) ([]types.BlockItem, error) {
+	if cache.isLoaded && cache.record.header.Height == height && height > s.PrunedHeight() {
+		files := fileReader{layout: &s.layout}
+		defer files.closeFile()
+		// After an error, a repair may have moved the block.
+		if extended, err := cache.readItems(&files, items, batchIndex, filter); err == nil {
+			return extended, nil
+		}
+	}
+	return readBody(s, height, cache, func(files *fileReader) ([]types.BlockItem, error) {
+		return cache.readItems(files, items, batchIndex, filter)
+	})
+}
+
+// readBlock returns the block that c has loaded.
+func (c *BodyCache) readBlock(files *fileReader) (*types.Block, error) {
+	block := &types.Block{Header: c.record.header, Votes: c.record.votes}
+	for index := range c.record.batches {
+		batch, err := c.readBatch(files, &c.record.batches[index])
+		if err != nil {
+			return nil, err
+		}
+		block.Batches = append(block.Batches, batch)
+	}
+	return block, files.readRecord(c.record.results, recordResults, &block.Results)
+}
