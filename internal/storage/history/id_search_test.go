@@ -164,14 +164,14 @@ func TestListMemberIDsHasEachFirstUse(t *testing.T) {
 	n := newKeeperNode(t, vfs.NewMem(), 20)
 	n.advanceTo(20)
 	for _, finalized := range n.store.chain {
-		var expected []UsedID
+		var expected []memberID
 		height := finalized.Block.Header.Height
 		for item := range finalized.Block.Items() {
 			if item.Outcome.IsFirstUse() && string(item.Member) == "bolt" {
-				expected = append(expected, UsedID{item.Digest(), Position{height, uint32(item.Index)}})
+				expected = append(expected, memberID{item.Digest(), Position{height, uint32(item.Index)}})
 			}
 		}
-		if actual, err := n.ListMemberIDs("bolt", height); err != nil || !slices.Equal(actual, expected) {
+		if actual, err := n.listMemberIDs("bolt", height); err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("block %d has %d IDs with error %v, expected %d", height, len(actual), err, len(expected))
 		}
 	}

@@ -80,6 +80,11 @@ func (q *memberIDsQuery) answer(x *Index) (codec.Value, error) {
 // appendStoredMemberIDs appends the IDs of all members if an earlier release has left only the list of the block.
 // A digest includes its member's name, so those of others match no lookup.
 func (x *Index) appendStoredMemberIDs(ids []memberID, height uint64, member string) ([]memberID, error) {
+	if height > x.source.PrunedHeight() {
+		if listed, err := x.listMemberIDs(member, height); err == nil {
+			return append(ids, listed...), nil
+		}
+	}
 	block, err := x.ReadOwnBlock(height)
 	if err == nil {
 		return appendMemberIDs(ids, block, member), nil

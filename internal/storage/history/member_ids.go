@@ -53,14 +53,8 @@ func (m *memtable) selectMemberIDs(ordinal uint64) *table.Memory {
 	return selected
 }
 
-// UsedID is an ID with the position of the item that has used it.
-type UsedID struct {
-	Digest   types.IDDigest
-	Position Position
-}
-
-// ListMemberIDs returns the IDs that member has used in the block at height. It reads only that member's items.
-func (x *Index) ListMemberIDs(member string, height uint64) (ids []UsedID, err error) {
+// listMemberIDs returns the IDs that member has used in the block at height. It reads only that member's items.
+func (x *Index) listMemberIDs(member string, height uint64) (ids []memberID, err error) {
 	reader := blockReader{index: x}
 	if err := reader.seekBlock(height); err != nil {
 		return nil, err
@@ -75,7 +69,7 @@ func (x *Index) ListMemberIDs(member string, height uint64) (ids []UsedID, err e
 			if err := reader.loadOutcome(item); err != nil {
 				return nil, err
 			} else if item.Outcome.IsFirstUse() {
-				ids = append(ids, UsedID{item.Digest(), Position{height, uint32(item.Index)}})
+				ids = append(ids, memberID{item.Digest(), Position{height, uint32(item.Index)}})
 			}
 		}
 	}

@@ -127,7 +127,8 @@ func (x *Index) canRebuild(r *run) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	lists := x.manifest.runs[familyIDLists]
-	return !slices.Contains(lists, r) && (r.hashedIDs.RecordCount == 0 || listHeights(lists).Add(x.archived...).Add(x.getRole().Archived).Covers(pruned))
+	isOnlyCopy := slices.Contains(lists, r) || slices.Contains(x.manifest.runs[familyMemberEntries], r)
+	return !isOnlyCopy && (r.hashedIDs.RecordCount == 0 || listHeights(lists).Add(x.archived...).Add(x.getRole().Archived).Covers(pruned))
 }
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.

@@ -140,6 +140,9 @@ type splitScan struct {
 
 func (s *splitScan) scanNextPart() error {
 	part, remote := s.remaining, s.getRemoteHeights()
+	if page, heights, isFound := (memberEntries{s.Index}).readPage(part, int(s.maxEntryCount)); isFound {
+		return s.yieldPage(&page, heights)
+	}
 	if start := getStart(part.heights, part.direction); remote.Contains(start) {
 		part.heights = part.heights.Intersect(remote)
 		part.heights = part.limitHeights()
@@ -169,13 +172,18 @@ func (s *splitScan) scanRemotePage(part scanQuery) error {
 	if err := s.fetchAgreed(&entriesQuery{part, s.maxEntryCount}, &page); err != nil {
 		return err
 	}
+	return s.yieldPage(&page, part.heights)
+}
+
+// yieldPage takes the first entries of heights, which start the remaining scan.
+func (s *splitScan) yieldPage(page *entryPage, heights interval.Range) error {
 	for _, entry := range page.entries {
 		if s.remaining.skipEntry(&entry); !s.yield(entry, nil) {
 			return errScanStopped
 		}
 	}
 	if s.maxEntryCount = min(4*s.maxEntryCount, maxEntriesPerQuery); !page.isFull {
-		s.remaining.skipHeights(part.heights)
+		s.remaining.skipHeights(heights)
 	}
 	return nil
 }
@@ -217,6 +225,13 @@ func (q *balancesQuery) answer(x *Index) (codec.Value, error) {
 func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
 	if at.Height == 0 {
 		at = Position{Height: 1}
+	}
+	for at.Height <= anchorHeight {
+		lastHeight := memberEntries{x}.rewindBalances(first, at, anchorHeight, amounts)
+		if lastHeight == 0 {
+			break
+		}
+		at = Position{Height: lastHeight + 1}
 	}
 	remote := x.getRemoteHeights()
 	if at.Height > min(remote.Last, anchorHeight) {

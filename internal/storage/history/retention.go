@@ -84,6 +84,11 @@ func (a *archiver) secureGroup(group interval.Range, limits pruningLimits) (isSe
 			return isSecured, err
 		}
 	}
+	if a.getRole().Archived.Overlaps(group) {
+		if isSecured, err = (memberEntries{a.Index}).saveGroup(group); !isSecured {
+			return false, err
+		}
+	}
 	if err = a.saveMemberIDs(group); err == nil && a.keepsAllIDs() {
 		err = a.saveIDLists(group)
 	}

@@ -152,19 +152,8 @@ func (p segmentPartition) readValue(height, position uint64, value codec.Value) 
 }
 
 func (p segmentPartition) readPostings(key uint64, heights interval.Range, direction table.Direction) (postings []table.Row, _ interval.Range, _ error) {
-	cursor, chunks := p.reader.NewTreeCursor(p.postings), listChunks(heights)
-	var hasRow bool
-	if direction == table.Forward {
-		hasRow = cursor.Seek(key, chunks.First)
-	} else {
-		cursor.Seek(key, chunks.Last+1)
-		hasRow = cursor.Step(direction)
-	}
-	for previousHeight := uint64(0); hasRow; hasRow = cursor.Step(direction) {
-		row := cursor.Row()
-		if row.Key != key || !chunks.Contains(row.Position) {
-			break
-		}
+	cursor, previousHeight := p.reader.NewTreeCursor(p.postings), uint64(0)
+	for row := range cursor.ScanKey(key, listChunks(heights), direction) {
 		height, _ := unpackChunk(row.Position)
 		if start := getStart(heights, direction); len(postings) >= postingsPerRead && height != previousHeight {
 			return postings, interval.New(min(start, previousHeight), max(start, previousHeight)), nil

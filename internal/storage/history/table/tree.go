@@ -1,6 +1,11 @@
 package table
 
-import "marlowe.example/marrow/internal/base/codec"
+import (
+	"iter"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
+)
 
 // Tree describes a B-tree of rows. A row of an inner node has the first key and
 // position of a child, and the child's packed extent. The zero value is empty.
@@ -148,6 +153,24 @@ func (c *TreeCursor) stepLevel(level int, direction Direction) bool {
 		current.index = current.rowCount - 1
 	}
 	return true
+}
+
+// ScanKey yields in direction the rows with key and one of positions, whose last is below the maximum.
+func (c *TreeCursor) ScanKey(key uint64, positions interval.Range, direction Direction) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		var hasRow bool
+		if direction == Forward {
+			hasRow = c.Seek(key, positions.First)
+		} else {
+			c.Seek(key, positions.Last+1)
+			hasRow = c.Step(direction)
+		}
+		for ; hasRow; hasRow = c.Step(direction) {
+			if row := c.Row(); row.Key != key || !positions.Contains(row.Position) || !yield(row) {
+				return
+			}
+		}
+	}
 }
 
 // Row returns the current row.
