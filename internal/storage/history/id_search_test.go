@@ -176,3 +176,24 @@ func TestListMemberIDsHasEachFirstUse(t *testing.T) {
 		}
 	}
 }
+
+func TestSyntheticIDsHideNoRealOne(t *testing.T) {
+	t.Parallel()
+	const idCount = 20_000
+	disk := vfs.NewMem()
+	n := newKeeperNode(t, disk, 40)
+	requireNoError(t, SyntheticIDs{Index: n.Index}.Generate(idCount))
+	if count := countIDs(n.manifest.runs[familyIDs]); count < idCount*99/100 || count > idCount {
+		t.Fatalf("the runs have %d IDs, expected %d", count, idCount)
+	}
+	n.advanceTo(40)
+	n.reopenIndex()
+	n.runUntilIdle()
+	n.checkKeptIDs("")
+	if count := countIDs(n.manifest.runs[familyIDs]); count < idCount {
+		t.Fatalf("the runs have %d IDs after merges and a restart, expected more than %d", count, idCount)
+	}
+	if err := (SyntheticIDs{Index: n.Index}).Generate(100); err == nil {
+		t.Fatal("an index with shards has accepted synthetic IDs")
+	}
+}

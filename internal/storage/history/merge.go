@@ -111,14 +111,18 @@ func (x *Index) writeMerged(kind family, plan *mergePlan, yield func() error) (*
 	}
 	merge := table.Merge{
 		Prefix: plan.prefix, RecordCount: estimateIDs(plan.prefix, inputs...), Values: inputs[0].hashedIDs.Values,
-		// Only validators that look up the IDs of every block read stored filters.
-		HasFilter: plan.level >= levelUpper && kind == familyIDs && x.ledger.Registry().Version.Rules().ChecksForgottenIDs,
+		HasFilter: x.needsStoredFilter(kind, plan.level),
 	}
 	for index, input := range inputs {
 		merge.Inputs = append(merge.Inputs, readers[index].NewHashedInput(&input.hashedIDs, plan.prefix.FirstKey))
 		merge.Values = merge.Values.Extend(input.hashedIDs.Values)
 	}
 	return x.writeRun(heights, yield, newIDMerge(merge, plan.level))
+}
+
+// needsStoredFilter holds only while validators look up the IDs of every block.
+func (x *Index) needsStoredFilter(kind family, level idLevel) bool {
+	return kind == familyIDs && level >= levelUpper && x.ledger.Registry().Rules().ChecksForgottenIDs
 }
 
 // getMergeArchive retries failed requests, unless the index is deterministic and so must not sleep.

@@ -18,10 +18,14 @@ import (
 
 func TestBuiltChainIsMeasurableAndItsNodesContinueIt(t *testing.T) {
 	spec := Spec{Network: devnet.Spec{ValidatorCount: 2, Slot: 250 * time.Millisecond}, TransferCount: 2950, TransfersPerBlock: 100, TransfersPerTransaction: 7}
+	spec.SyntheticIDCount = 100_000
 	spec.Network.BasePort = testnet.Must(devnet.FindBasePort(spec.Network.CountPorts()))
 	network := nodetest.LoadNetwork(t, testnet.Must(Build(t.Context(), t.TempDir(), spec)))
-	if _, err := Measure(t.Context(), network.Homes[0]); err != nil {
-		t.Fatal(err)
+	// A lookup among the synthetic IDs reads the two runs of a shard.
+	for _, timing := range testnet.Must(Measure(t.Context(), network.Homes[0])).Timings[:2] {
+		if timing.ReadCount < 1.99 || timing.ReadCount > 2.01 {
+			t.Errorf("%s takes %.3f reads, expected 2", timing.Operation, timing.ReadCount)
+		}
 	}
 	for index := range network.Homes {
 		network.StartNode(t.Context(), t, index, node.Options{})

@@ -28,8 +28,12 @@ const pollInterval = 10 * time.Millisecond
 // Spec describes a chain.
 type Spec struct {
 	Network devnet.Spec
-	// The transfers have the IDs that FormatID returns, and amounts of one minor unit.
+	// The transfers have the IDs that FormatID returns, and amounts from 1 to MaxAmount minor units, or of 1.
 	TransferCount, TransfersPerBlock, TransfersPerTransaction int
+	MaxAmount                                                 uint64
+	// SyntheticIDCount further IDs are in no block. The nodes that keep all IDs get them, and every node gets an
+	// average member's share as its own member's. They take 11 bytes each, which the homes share as hard links.
+	SyntheticIDCount uint64
 	// EraCount stake changes follow the transfers, each in a block of its own.
 	EraCount int
 	// ReplacesValidators spends two eras per validator on replacing it by a new member's.
@@ -105,12 +109,23 @@ func (b *devnetBuilder) loadKeys() (keys *testnet.Network, err error) {
 	return keys, err
 }
 
-func openStore(h *home.Home) (*blockstore.Store, error) {
-	return blockstore.Open(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
+func openStore(h *home.Home) (*blockstore.Store, error) { return openStoreOn(vfs.Default, h) }
+
+func openStoreOn(fs vfs.FS, h *home.Home) (*blockstore.Store, error) {
+	return blockstore.Open(fs, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
 }
 
 func openIndex(fs vfs.FS, h *home.Home, blocks *blockstore.Store, state history.Ledger) (*history.Index, error) {
-	return history.Open(fs, filepath.Join(h.DataDirectory(), home.HistoryDirectory), h.Genesis, blocks, state, history.Options{})
+	options := history.Options{GetMember: func() string { return findMember(h, state.Registry()) }}
+	return history.Open(fs, filepath.Join(h.DataDirectory(), home.HistoryDirectory), h.Genesis, blocks, state, options)
+}
+
+// findMember returns the member that has registered h, or "".
+func findMember(h *home.Home, registry *ledger.Registry) string {
+	if self, isListed := registry.FindNodeByKey(h.TransportKey.PublicKey()); isListed {
+		return registry.FindNodeMember(self.ID)
+	}
+	return ""
 }
 
 func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
@@ -118,6 +133,9 @@ func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.index.Close(), node.StoreDataIdentity(vfs.Default, b.homes[0])) }()
+	if err := b.generateIDs(); err != nil {
+		return err
+	}
 	b.OnStored = b.index.Publish
 	for batches := range generateBlocks(b.Network, &b.spec) {
 		b.StoreBlock(batches...)
@@ -135,7 +153,11 @@ func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
 	if err := errors.Join(b.Err, writeCheckpoints(b.network, b.ExportCheckpoint())); err != nil {
 		return err
 	}
-	return waitUntil(ctx, b.index.IsIdle)
+	err = waitUntil(ctx, b.index.IsIdle)
+	for index := 1; index < len(b.homes) && err == nil; index++ {
+		err = b.linkIDs(b.homes[index])
+	}
+	return err
 }
 
 func (b *devnetBuilder) writeSnapshots() error {

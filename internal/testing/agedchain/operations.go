@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"sort"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
@@ -19,24 +16,27 @@ import (
 
 func (s *subject) listOperations() []operation {
 	return []operation{
-		{"new ID", 201, s.prepareNewID},
+		{"new ID of any member", 201, func() (sample, error) { return s.prepareNewID("") }},
+		{"new ID of the own member", 201, func() (sample, error) { return s.prepareNewID(findMember(s.home, s.ledger.Registry())) }},
 		{"receipt", 201, s.prepareReceipt},
 		{"statement of the last day", 21, func() (sample, error) { return s.prepareDayStatement(s.getTipTime().Add(-24 * time.Hour)) }},
 		{"statement of the first day", 21, func() (sample, error) { return s.prepareDayStatement(s.home.Genesis.Time) }},
+		{"statement of up to 40,000 entries", 3, s.prepareLongStatement},
 		{"empty statement of all time", 41, s.prepareEmptyStatement},
 		{"restart", 3, func() (sample, error) { return sample{s.closeFiles, s.openFiles}, nil }},
-		{"new ID with a repair of one byte", 41, s.newRepairPreparer()},
+		{"new ID with a repair of one byte", 41, s.prepareRepair},
 	}
 }
 
 func (s *subject) getTipTime() time.Time { return s.home.Genesis.SlotEnd(s.blocks.Tip().Header.Slot) }
 
-func (s *subject) prepareNewID() (sample, error) {
-	ids := []types.IDDigest{types.NewIDDigest(types.TreasuryMember, fmt.Sprint(s.random.Uint64()))}
+// prepareNewID returns a keeper's lookup.
+func (s *subject) prepareNewID(member string) (sample, error) {
+	ids := []types.IDDigest{types.NewIDDigest(member, fmt.Sprint(s.random.Uint64()))}
 	return sample{run: func() error {
-		positions, coverage, err := s.index.FindOutcomes(context.Background(), ids)
-		if err == nil && (positions[0].HasOutcome() || coverage.MissingIDHeight > 0) {
-			err = fmt.Errorf("a new ID has position %v and coverage %+v", positions[0], coverage)
+		usedHeights, coveredHeight, err := s.index.FindKeptIDs(member, ids)
+		if err == nil && (usedHeights[0] != math.MaxUint64 || coveredHeight != s.blocks.Tip().Header.Height) {
+			err = fmt.Errorf("a new ID is used at height %d, with coverage through height %d", usedHeights[0], coveredHeight)
 		}
 		return err
 	}}, nil
@@ -70,6 +70,34 @@ func (s *subject) prepareDayStatement(from time.Time) (sample, error) {
 	percentile := countActiveAccounts(s.home.Genesis)/100 + 1
 	account := getAccount(s.home.Genesis, percentile+s.random.IntN(percentile))
 	return sample{run: func() error { return s.checkStatement(account, from, from.Add(24*time.Hour)) }}, nil
+}
+
+// prepareLongStatement selects the least active account that has longStatementEntries, so that they are scattered.
+func (s *subject) prepareLongStatement() (sample, error) {
+	const longStatementEntries = 40_000
+	genesis := s.home.Genesis
+	countEntries := func(rank int) (entryCount int, _ error) {
+		selector := types.SelectAccount(getAccount(genesis, rank))
+		for _, err := range s.index.ScanSelected(selector, history.Position{}, math.MaxUint64) {
+			if err != nil {
+				return 0, err
+			} else if entryCount++; entryCount == longStatementEntries {
+				break
+			}
+		}
+		return entryCount, nil
+	}
+	if s.longStatementRank == nil {
+		rank := sort.Search(min(countActiveAccounts(genesis), len(genesis.Members)), func(rank int) bool {
+			entryCount, _ := countEntries(rank) // The sample reports an error.
+			return entryCount < longStatementEntries
+		})
+		s.longStatementRank = new(max(rank-1, 0))
+	}
+	return sample{run: func() error {
+		_, err := countEntries(*s.longStatementRank)
+		return err
+	}}, nil
 }
 
 func (s *subject) prepareEmptyStatement() (sample, error) {
@@ -107,31 +135,16 @@ func (s *subject) findBalance(account types.Account, at time.Time) (height, amou
 	return height, amount, err
 }
 
-// newRepairPreparer returns samples that damage the last page that a lookup reads.
-func (s *subject) newRepairPreparer() func() (sample, error) {
-	var lastRead atomic.Pointer[errorfs.Op]
-	traceReads := sync.OnceValue(func() error {
-		s.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(read errorfs.Op) error {
-			if read.Kind == errorfs.OpFileReadAt {
-				lastRead.Store(&read)
-			}
-			return nil
-		}))
-		return errors.Join(s.closeFiles(), s.openFiles())
-	})
-	return func() (sample, error) {
-		if err := traceReads(); err != nil {
-			return sample{}, err
-		}
-		lookup, _ := s.prepareNewID()
-		lastRead.Store(nil)
-		err := lookup.run()
-		// The filters of a short chain are all in memory.
-		if read := lastRead.Load(); read != nil {
-			lookup.setup = func() error { return flipByte(read.Path, read.Offset) }
-		}
-		return lookup, err
+// prepareRepair returns a sample that damages the last page that a lookup reads.
+func (s *subject) prepareRepair() (sample, error) {
+	lookup, _ := s.prepareNewID("")
+	s.fs.lastPath.Store(nil)
+	err := lookup.run()
+	// The filters of a short chain are all in memory.
+	if path, offset := s.fs.lastPath.Load(), s.fs.lastOffset.Load(); path != nil {
+		lookup.setup = func() error { return flipByte(*path, offset) }
 	}
+	return lookup, err
 }
 
 func flipByte(path string, offset int64) error {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
-	"strconv"
 
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -17,8 +16,10 @@ const (
 	maxTransfersPerBlock = 200_000
 )
 
-// FormatID returns the ID of the transfer at transferIndex.
-func FormatID(transferIndex int) string { return "aged-" + strconv.Itoa(transferIndex) }
+// FormatID returns the ID of the transfer at transferIndex, which is a pseudorandom UUID.
+func FormatID(transferIndex int) string {
+	return testnet.DrawUUID(rand.New(rand.NewPCG(uint64(transferIndex), 1)))
+}
 
 // getAccount returns the account with the given rank of activity. Rank 0 is the busiest.
 func getAccount(genesis *types.Genesis, rank int) types.Account {
@@ -61,6 +62,7 @@ func signBlock(network *testnet.Network, spec *Spec, blockIndex int) (batches []
 		for index := range transfers {
 			from := types.Account{Member: member, Number: getAccount(genesis, drawRank()).Number}
 			transfers[index] = types.Transfer{ID: FormatID(first + index), From: from, To: getAccount(genesis, drawRank()), Amount: 1}
+			transfers[index].Amount += random.Uint64N(max(spec.MaxAmount, 1))
 		}
 		if first >= batchEnd {
 			batches, batchEnd = append(batches, nil), first+transfersPerBatch

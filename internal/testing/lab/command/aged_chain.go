@@ -43,6 +43,8 @@ func newBuildChainCommand() *cobra.Command {
 	flags.BoolVar(&spec.ReplacesValidators, "replace-validators", false, "spend two of the eras per validator on replacing it")
 	flags.Float64Var(&spec.Participation, "participation", 0.95, "share of the stake whose votes the blocks record")
 	flags.IntVar(&spec.TransferCount, "transfers", 1_000_000, "number of transfers")
+	flags.Uint64Var(&spec.MaxAmount, "max-amount", 1, "highest amount of a transfer, in minor units")
+	flags.Uint64Var(&spec.SyntheticIDCount, "synthetic-ids", 0, "number of further IDs that only the indexes have")
 	flags.IntVar(&spec.TransfersPerBlock, "transfers-per-block", 8000, "transfers in one block")
 	flags.IntVar(&spec.TransfersPerTransaction, "transfers-per-transaction", 100, "transfers under one signature")
 	return command
@@ -81,10 +83,12 @@ func printMeasurement(output io.Writer, measurement *agedchain.Measurement, isJS
 		return json.NewEncoder(output).Encode(measurement)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "median\twarm\tcold")
+	fmt.Fprintln(table, "median\twarm\tcold\treads\tbytes read")
 	for _, timing := range measurement.Timings {
-		fmt.Fprintf(table, "%s\t%v\t%v\n", timing.Operation, timing.Warm, timing.Cold)
+		fmt.Fprintf(table, "%s\t%v\t%v\t%.2f\t%.0f\n",
+			timing.Operation, timing.Warm, timing.Cold, timing.ReadCount, timing.ReadBytes)
 	}
-	fmt.Fprintf(table, "RSS %d MB, %d index files\n", measurement.ResidentBytes/1e6, measurement.IndexFileCount)
+	fmt.Fprintf(table, "RSS %d MB; %d bytes of blocks; %d bytes in %d index files\n",
+		measurement.ResidentBytes/1e6, measurement.BlockBytes, measurement.IndexBytes, measurement.IndexFileCount)
 	return table.Flush()
 }
