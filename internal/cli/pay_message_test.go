@@ -75,10 +75,11 @@ func TestDuplicateOrConflictBlocksNoOtherPayment(t *testing.T) {
 	message := formatPain001("second", []testPayment{
 		{endToEndID: "a", uetrNumber: 1}, {endToEndID: "row"}, {endToEndID: "b", uetrNumber: 1}, {endToEndID: "c", uetrNumber: 2},
 		{endToEndID: "c", uetrNumber: 2}, {endToEndID: "d", uetrNumber: 2}, {endToEndID: "e", amount: "9000000.00"}, {endToEndID: "f"},
+		{endToEndID: "f", ageDays: 1},
 	}...)
-	f.requireOutput(ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "5 payments would be refused")
+	f.requireOutput(ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "6 payments would be refused")
 	for range 2 {
-		f.requireStatuses(message, flags, strings.ReplaceAll("* * * ACSC * * RJCT/AM04 ACSC", "*", duplicate))
+		f.requireStatuses(message, flags, strings.ReplaceAll("* * * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
 	}
 	f.requirePaidAmount(3*900_00 + 1)
 }
@@ -97,11 +98,12 @@ func TestOnlyTheMessageThatMadeAPaymentIsConfirmed(t *testing.T) {
 }
 
 // The sender would issue a rejected payment again.
-func TestPaidMessageIsNotRejectedUnderAnotherDirectory(t *testing.T) {
+func TestPaidMessageIsNotRejectedWithAnotherDirectoryOrText(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	message := testPayment{uetrNumber: 1}.formatPacs008()
 	f.requireStatuses(message, flags, "ACSC")
 	f.requireStatuses(message, flags+" --directory "+f.writeFile([]byte("AAAADEFF,member-0\nBBBBDEFF,member-1/2\n")), "PDNG/NARR")
+	f.requireStatuses(testPayment{uetrNumber: 1, trailer: "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>"}.formatPacs008(), flags, "PDNG/NARR")
 }
 
 func TestRejectedPaymentCanBeIssuedAgain(t *testing.T) {

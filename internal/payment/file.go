@@ -4,6 +4,7 @@ package payment
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"io/fs"
 	"strings"
@@ -81,6 +82,9 @@ func (f *File) GetLegacyPayment(index int) *legacy.Payment {
 // the file is nil unless it is a well-formed ISO 20022 message; then only its Message and its IDs are valid.
 func Read(source io.Reader, options Options) (*File, error) {
 	input := bufio.NewReaderSize(source, readBufferBytes)
+	if _, err := input.Peek(1); errors.Is(err, io.EOF) {
+		return nil, errors.New("the file is empty")
+	}
 	if IsMessage(input) {
 		return readMessage(input, options)
 	}

@@ -62,9 +62,9 @@ func readTestMessage(text string) (*File, error) {
 }
 
 func isEqualWithoutTag(actual, expected types.Transfer) bool {
-	_, isTagged := identity.ParseMemo(actual.Memo)
+	tag, _ := identity.ParseMemo(actual.Memo)
 	expected.Memo, expected.SecondaryIDs = actual.Memo, actual.SecondaryIDs
-	return actual == expected && isTagged
+	return actual == expected && tag != ""
 }
 
 func TestMessageFormsGiveTheSameTransfers(t *testing.T) {

@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	memoPattern   = regexp.MustCompile(`^((?:#[0-9a-f]{8}){1,2})/[0-9a-f]{8}$`)
+	memoPattern   = regexp.MustCompile(`^((?:#[0-9a-f]{8}){1,2})/([0-9a-f]{8})$`)
 	digestPattern = regexp.MustCompile(`^#[0-9a-f]{32}$`)
 
 	errNoReference = errors.New("each of UETR, TxId, EndToEndId and InstrId is missing or NOTPROVIDED, " +
@@ -47,7 +47,7 @@ type Identity struct {
 // DeriveIdentity returns the identity of payment, whose amount is given in minor units.
 func DeriveIdentity(payment *iso20022.Payment, amount uint64) (Identity, error) {
 	references := payment.RemovePlaceholders()
-	messageHash := formatHash(shortHashBytes, payment.MessageID, payment.CreationText)
+	messageHash := formatHash(shortHashBytes, norm.NFC.String(payment.MessageID), payment.CreationText)
 	i := Identity{Memo: formatTag(payment, references) + messageSeparator + messageHash}
 	for _, text := range []*string{&references.EndToEndID, &references.TransactionID, &references.InstructionID} {
 		*text = norm.NFC.String(*text)
@@ -74,7 +74,7 @@ func selectID(payment *iso20022.Payment, references iso20022.References) string 
 		id = cmp.Or(references.UETR, FormatLocalID(references))
 	}
 	if id == "" && references.InstructionID != "" { // It is unique only within its message.
-		return references.InstructionID + FormatShortHash(payment.MessageID)
+		return references.InstructionID + FormatShortHash(norm.NFC.String(payment.MessageID))
 	}
 	return id
 }
@@ -128,10 +128,10 @@ func formatDigest(fields ...string) string { return "#" + formatHash(digestBytes
 // IsDigest reports whether secondaryID is derived from a payment's content, which a distinct payment can share.
 func IsDigest(secondaryID string) bool { return digestPattern.MatchString(secondaryID) }
 
-// ParseMemo returns the tag in the Memo of an Identity. isValid is false for any other text.
-func ParseMemo(memo string) (tag string, isValid bool) {
+// ParseMemo returns the two parts of the Memo of an Identity, or empty strings for any other text.
+func ParseMemo(memo string) (tag, messageHash string) {
 	if match := memoPattern.FindStringSubmatch(memo); match != nil {
-		return match[1], true
+		return match[1], match[2]
 	}
-	return "", false
+	return "", ""
 }

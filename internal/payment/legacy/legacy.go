@@ -87,8 +87,8 @@ func (p *Payment) ListIDs(transfer *types.Transfer, activationTime time.Time) []
 // HasSameContent reports whether receipt has the accounts, amount and tag of transfer, and does not precede its
 // message. It confirms the payment only if its details have a fingerprint, because earlier tags cover less.
 func (p *Payment) HasSameContent(transfer *types.Transfer, receipt *types.Receipt, decimals uint8) bool {
-	tag, isTagged := identity.ParseMemo(transfer.Memo)
-	return isTagged && receipt != nil && receipt.Memo == tag && receipt.From == transfer.From &&
+	tag, _ := identity.ParseMemo(transfer.Memo)
+	return tag != "" && receipt != nil && receipt.Memo == tag && receipt.From == transfer.From &&
 		receipt.To == transfer.To && receipt.Amount == types.FormatAmount(transfer.Amount, decimals) &&
 		!receipt.BlockTime.Add(maxClockSkew).Before(p.CreationTime)
 }
@@ -105,8 +105,8 @@ func (p *Payment) CheckUse(transfer *types.Transfer, use Use, decimals uint8) er
 }
 
 func (p *Payment) mayBeSamePayment(transfer *types.Transfer, receipt *types.Receipt, decimals uint8) bool {
-	_, isOfVersion5 := identity.ParseMemo(receipt.Memo)
-	if isOfVersion5 || receipt.Amount != types.FormatAmount(transfer.Amount, decimals) {
+	_, messageHash := identity.ParseMemo(receipt.Memo)
+	if isOfVersion5 := messageHash != ""; isOfVersion5 || receipt.Amount != types.FormatAmount(transfer.Amount, decimals) {
 		return false
 	}
 	if p.IsRow() {

@@ -87,13 +87,14 @@ func (r *Run) compareReceipt(index int, receipt *types.Receipt) Result {
 	if hasSameAmount && hasSameAccounts && paid.Memo == transfer.Memo {
 		return r.newReceiptResult(receipt)
 	}
-	tag, isTagged := identity.ParseMemo(transfer.Memo)
-	if paidTag, _ := identity.ParseMemo(paid.Memo); isTagged && hasSameAmount && paidTag == tag && paid.Memo != transfer.Memo {
+	tag, messageHash := identity.ParseMemo(transfer.Memo)
+	paidTag, paidMessageHash := identity.ParseMemo(paid.Memo)
+	if hasSameAmount && paidTag == tag && paidMessageHash != messageHash {
 		return newDuplicate(fmt.Errorf("another message has sent the payment %s", describeReceipt(receipt)))
 	}
 	result := newRefusal(ReasonConflict, NewConflictProblem(receipt))
-	// With another directory, this very message may have paid other accounts of the ledger.
-	result.IsDuplicate = !hasSameAmount || paid.Memo != transfer.Memo
+	// This very message may have paid it: with another directory, or before an editor has changed its text.
+	result.IsDuplicate = !hasSameAmount || paidMessageHash != messageHash
 	return result
 }
 

@@ -143,27 +143,45 @@ func describeRepeat(secondaryID, original string) error {
 // else the first. The others are refused whether or not that one settles, so that each run gives the same answer.
 func (r *Run) refuseRepeatsWithinMessage() {
 	firstIndexByID := make(map[string]int, len(r.Transfers))
-	claimIDs := func(index int) {
-		transfer := &r.Transfers[index]
-		for _, id := range append([]string{transfer.ID}, transfer.SecondaryIDs.List()...) {
-			firstIndex, isClaimed := firstIndexByID[id]
-			switch original := func() string { return fmt.Sprintf("payment %d of this message", r.RowNumbers[firstIndex]) }; {
-			case !isClaimed:
-				firstIndexByID[id] = index
-			case id == transfer.ID:
-				r.Results[index] = newDuplicate(fmt.Errorf("the id %q is that of %s", id, original()))
-				return
-			case !r.Results[index].isDecided() && !r.omitConfirmedDigest(index, id):
-				r.Results[index] = newDuplicate(describeRepeat(id, original()))
-				return
-			}
+	var undecidedIndexes, refusedIndexes []int
+	for index := range r.Results {
+		switch result := &r.Results[index]; {
+		case result.Status == StatusRefused:
+			refusedIndexes = append(refusedIndexes, index)
+		case result.isDecided():
+			r.claimIDs(index, firstIndexByID)
+		default:
+			undecidedIndexes = append(undecidedIndexes, index)
 		}
 	}
-	for _, hasOutcome := range []bool{true, false} {
-		for index := range r.Results {
-			if result := &r.Results[index]; result.Status != StatusRefused && result.isDecided() == hasOutcome {
-				claimIDs(index)
-			}
+	// An ID that is claimed so far is used, so its conflict is one with a payment of this message.
+	for _, index := range refusedIndexes {
+		if _, isClaimed := firstIndexByID[r.Transfers[index].ID]; isClaimed {
+			r.claimIDs(index, firstIndexByID)
+		}
+	}
+	for _, index := range undecidedIndexes {
+		r.claimIDs(index, firstIndexByID)
+	}
+}
+
+// claimIDs adds the IDs of the transfer at index to firstIndexByID, and refuses it if another has claimed one.
+func (r *Run) claimIDs(index int, firstIndexByID map[string]int) {
+	transfer := &r.Transfers[index]
+	for _, id := range append([]string{transfer.ID}, transfer.SecondaryIDs.List()...) {
+		firstIndex, isClaimed := firstIndexByID[id]
+		if !isClaimed {
+			firstIndexByID[id] = index
+			continue
+		}
+		original := fmt.Sprintf("payment %d of this message", r.RowNumbers[firstIndex])
+		if id == transfer.ID {
+			r.Results[index] = newDuplicate(fmt.Errorf("the id %q is that of %s", id, original))
+			return
+		}
+		if !r.Results[index].isDecided() && !r.omitConfirmedDigest(index, id) {
+			r.Results[index] = newDuplicate(describeRepeat(id, original))
+			return
 		}
 	}
 }
