@@ -1,5 +1,5 @@
-// Package golden holds files that the releases c1218f3, 469af79 and 3c61a0d wrote. Every later
-// release must open, replay and verify them, so they are never regenerated.
+// Package golden holds files that the releases c1218f3, 469af79, 3c61a0d and 5a69bec9 wrote. Every
+// later release must open, replay and verify them, so they are never regenerated.
 package golden
 
 import (
@@ -54,6 +54,17 @@ var version2Archive []byte
 //go:embed testdata/version3.zip.zst
 var version3Archive []byte
 
+// version4Archive is compressed like version2Archive.
+//
+//   - network: the keys, and the homes of four validators with equal stakes, killed at height 1,187. Their
+//     history indexes have a segment and an ID run. Node 0 has archived the first group of blocks in its
+//     directory "archive", and has a run of its member's IDs.
+//   - documents: receipts, checkpoints, a statement, a paid pacs.008 with its directory and with details,
+//     and two paid CSV files. bulk.csv has 9,000 transfers of member3, which are in the ID runs.
+//
+//go:embed testdata/version4.zip.zst
+var version4Archive []byte
+
 // ExtractVersion1 writes the files of c1218f3 to directory.
 func ExtractVersion1(t testing.TB, directory string) {
 	t.Helper()
@@ -70,6 +81,12 @@ func ExtractVersion2(t testing.TB, directory string) {
 func ExtractVersion3(t testing.TB, directory string) {
 	t.Helper()
 	extractCompressedArchive(t, version3Archive, directory)
+}
+
+// ExtractVersion4 writes the files of 5a69bec9 to directory.
+func ExtractVersion4(t testing.TB, directory string) {
+	t.Helper()
+	extractCompressedArchive(t, version4Archive, directory)
 }
 
 func extractCompressedArchive(t testing.TB, compressed []byte, directory string) {
