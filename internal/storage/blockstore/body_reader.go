@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/internal/storage/packedbatch"
 	"marlowe.example/marrow/internal/storage/recordlog"
@@ -21,6 +22,19 @@ type BodyCache struct {
 	items      packedbatch.ItemReader
 
 	dictionaryBuffer, batchBuffer []byte
+}
+
+var bodyCachePool = sync.Pool{New: func() any { return new(BodyCache) }}
+
+// AcquireBodyCache returns an empty cache that may have the buffers of a released one.
+func AcquireBodyCache() *BodyCache { return bodyCachePool.Get().(*BodyCache) }
+
+// Release ends the use of c, which may be nil.
+func (c *BodyCache) Release() {
+	if c != nil {
+		c.record, c.isLoaded = blockRecord{}, false
+		bodyCachePool.Put(c)
+	}
 }
 
 // load reads the block record at ref, and the dictionary.

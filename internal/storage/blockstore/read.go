@@ -70,14 +70,16 @@ func readBody[T any](s *Store, height uint64, body *BodyCache, read func(*fileRe
 
 // ReadBlock returns the finalized block at height. Height 0 has only a header.
 func (s *Store) ReadBlock(height uint64) (*types.Block, error) {
-	var body BodyCache
-	return readBody(s, height, &body, body.readBlock)
+	body := AcquireBodyCache()
+	defer body.Release()
+	return readBody(s, height, body, body.readBlock)
 }
 
 // ReadBatch returns one batch of the finalized block at height.
 func (s *Store) ReadBatch(height uint64, index int) ([]byte, error) {
-	var body BodyCache
-	return readBody(s, height, &body, func(files *fileReader) ([]byte, error) {
+	body := AcquireBodyCache()
+	defer body.Release()
+	return readBody(s, height, body, func(files *fileReader) ([]byte, error) {
 		ref, err := body.getBatchRef(index)
 		if err != nil {
 			return nil, err
@@ -88,8 +90,9 @@ func (s *Store) ReadBatch(height uint64, index int) ([]byte, error) {
 
 // ReadBatchHashes returns the SHA-256 of each batch of the finalized block at height. It reads them one at a time.
 func (s *Store) ReadBatchHashes(height uint64) ([]types.Hash, error) {
-	var body BodyCache
-	return readBody(s, height, &body, func(files *fileReader) (hashes []types.Hash, _ error) {
+	body := AcquireBodyCache()
+	defer body.Release()
+	return readBody(s, height, body, func(files *fileReader) (hashes []types.Hash, _ error) {
 		for index := range body.record.batches {
 			batch, err := body.readBatch(files, &body.record.batches[index])
 			if err != nil {

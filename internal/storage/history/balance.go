@@ -66,6 +66,7 @@ func (x *Index) applyChunkPrefix(first types.Account, end Position, amounts []ui
 		return 0, nil
 	}
 	reader := entryReader{blockReader: blockReader{index: x}, selector: types.SelectMember(first.Member)}
+	defer reader.releaseBuffers()
 	if err := reader.seekBlock(end.Height); err != nil {
 		return 0, err
 	}

@@ -21,7 +21,8 @@ type blockReader struct {
 	remote *outcomeFetcher
 	// recent is the current block if that is still in memory.
 	recent *ledger.Finalized
-	body   blockstore.BodyCache
+	// body is nil until the first read of the store.
+	body *blockstore.BodyCache
 	// items are consecutive items of the current block. The next read in their batch loads windowItems.
 	items       []types.BlockItem
 	windowItems int
@@ -31,6 +32,12 @@ type blockReader struct {
 	// group is the one at groupIndex, unless it is empty.
 	group      itemGroup
 	groupIndex int
+}
+
+// releaseBuffers lets other readers reuse the buffers. The call is optional.
+func (r *blockReader) releaseBuffers() {
+	r.body.Release()
+	r.body = nil
 }
 
 // seekBlock makes the block at height the current one.
@@ -137,7 +144,10 @@ func (r *blockReader) readItems(
 ) (items []types.BlockItem, err error) {
 	height, hasWholeBatch := r.layout.header.Height, r.wholeBatch != nil && r.wholeBatchIndex == batchIndex
 	if r.recent == nil && !hasWholeBatch {
-		items, err = r.index.source.ReadItems(buffer[:0], height, batchIndex, filter, &r.body)
+		if r.body == nil {
+			r.body = blockstore.AcquireBodyCache()
+		}
+		items, err = r.index.source.ReadItems(buffer[:0], height, batchIndex, filter, r.body)
 	}
 	if r.recent != nil || hasWholeBatch || err != nil {
 		if !hasWholeBatch {

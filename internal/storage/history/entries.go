@@ -45,6 +45,7 @@ type scanQuery struct {
 func (x *Index) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
 		scanner := entryScanner{query, entryReader{blockReader: blockReader{index: x}, selector: query.selector}, yield}
+		defer scanner.reader.releaseBuffers()
 		heights := query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
 		var err error
 		switch {

@@ -136,6 +136,7 @@ func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []
 // block that is pruned, or has only its IDs, counts as a use of the ID.
 func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, candidates []candidate) ([]Position, error) {
 	positions, reader := make([]Position, len(ids)), blockReader{index: x, remote: x.newCandidateFetcher(ctx, candidates)}
+	defer reader.releaseBuffers()
 	if inherited := x.options.InheritedIDs; inherited != nil {
 		indexes, err := inherited.FindUsed(ids)
 		if err != nil {

@@ -31,6 +31,7 @@ func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outco
 	}
 	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
 	outcomes, reader := make([]Outcome, len(positions)), outcomeReader{blockReader: blockReader{index: x}}
+	defer reader.releaseBuffers()
 	reader.remote = x.newOutcomeFetcher(ctx, positions)
 	for _, index := range order {
 		err := ctx.Err()

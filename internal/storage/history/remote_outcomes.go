@@ -62,6 +62,7 @@ func (q *outcomesQuery) answer(x *Index) (codec.Value, error) {
 	var proofs itemProofs
 	var previous []byte
 	reader, sizeBytes := outcomeReader{blockReader: blockReader{index: x}}, 0
+	defer reader.releaseBuffers()
 	for index := 0; index < len(q.positions) && sizeBytes < targetReplyBytes; index++ {
 		proof, err := reader.buildItemProof(q.positions[index])
 		if err != nil {

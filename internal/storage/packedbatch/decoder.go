@@ -14,6 +14,8 @@ type Directory struct {
 	expiryMillis                       int64
 	pageChecksums                      []byte
 	columns                            [columnCount]column
+	// foundRows is a buffer of selectRows.
+	foundRows []int
 }
 
 // Load makes d the directory in encoded, which the caller has verified. d can then alias encoded.

@@ -49,16 +49,15 @@ type Dictionary struct {
 	names, signers []byte
 	// nameOffsets has the offset of each name's length.
 	nameOffsets []uint32
-	// foundName and foundIndex cache the last result of findName.
-	foundName  string
-	foundIndex uint32
+	// foundMember caches the last result of findMember.
+	foundMember dictionaryMember
 }
 
 // Load makes d the dictionary that Encoder.EncodeDictionary returned. d then aliases encoded.
 func (d *Dictionary) Load(encoded []byte) error {
 	fields := input{data: encoded}
 	d.names = fields.readBytes(fields.readCount(len(encoded)))
-	d.signers, d.nameOffsets, d.foundName = fields.data, d.nameOffsets[:0], ""
+	d.signers, d.nameOffsets, d.foundMember = fields.data, d.nameOffsets[:0], dictionaryMember{}
 	offset := 0
 	for ; offset < len(d.names); offset += 1 + int(d.names[offset]) {
 		d.nameOffsets = append(d.nameOffsets, uint32(offset))
@@ -88,13 +87,26 @@ func (d *Dictionary) getSigner(index uint32) (key []byte, nameIndex uint32) {
 	return signer[:keyBytes], uint32(binary.LittleEndian.Uint16(signer[keyBytes:]))
 }
 
-// findName returns the index of name, which is not empty, or the number of names.
-func (d *Dictionary) findName(name string) uint32 {
-	if name != d.foundName {
-		d.foundName, d.foundIndex = name, 0
-		for int(d.foundIndex) < len(d.nameOffsets) && string(d.getName(d.foundIndex)[1:]) != name {
-			d.foundIndex++
+// dictionaryMember has the indexes of a name, and the bounds of its signers'. An absent name has an index of no name.
+type dictionaryMember struct {
+	name                               string
+	nameIndex, firstSigner, lastSigner uint32
+}
+
+// findMember requires a name that is not empty.
+func (d *Dictionary) findMember(name string) *dictionaryMember {
+	m := &d.foundMember
+	if name == m.name {
+		return m
+	}
+	*m = dictionaryMember{name: name, firstSigner: math.MaxUint32}
+	for int(m.nameIndex) < len(d.nameOffsets) && string(d.getName(m.nameIndex)[1:]) != name {
+		m.nameIndex++
+	}
+	for index := range uint32(len(d.signers) / signerBytes) {
+		if _, nameIndex := d.getSigner(index); nameIndex == m.nameIndex {
+			m.firstSigner, m.lastSigner = min(m.firstSigner, index), index
 		}
 	}
-	return d.foundIndex
+	return m
 }

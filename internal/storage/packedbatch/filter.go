@@ -1,6 +1,9 @@
 package packedbatch
 
 import (
+	"cmp"
+	"slices"
+
 	"marlowe.example/marrow/types"
 )
 
@@ -10,7 +13,7 @@ type Filter struct {
 	FirstIndex, EndIndex int
 	// Accounts, if it names a member, selects the transfers from or to its accounts, and all operations.
 	Accounts types.AccountSelector
-	// Sender, unless empty, selects the items of that member.
+	// Sender, unless empty, selects the items of that member instead.
 	Sender string
 }
 
@@ -20,14 +23,17 @@ func (f *Filter) SelectItems(items []types.BlockItem, batch []byte) []types.Bloc
 		if index == f.EndIndex && index > 0 {
 			break
 		}
-		if index >= f.FirstIndex && (f.Sender == "" || f.Sender == string(item.Member)) && f.mayInvolve(&item) {
+		if index >= f.FirstIndex && f.isSelected(&item) {
 			items = append(items, types.BlockItem{RawItem: item, Index: index})
 		}
 	}
 	return items
 }
 
-func (f *Filter) mayInvolve(item *types.RawItem) bool {
+func (f *Filter) isSelected(item *types.RawItem) bool {
+	if f.Sender != "" {
+		return f.Sender == string(item.Member)
+	}
 	if f.Accounts.Member == "" || item.Kind != types.ItemTransfer {
 		return f.Accounts.Member == "" || item.Kind == types.ItemOperation
 	}
@@ -42,42 +48,53 @@ func (f *Filter) hasNumber(number uint32) bool {
 // rowRange is consecutive rows. end is exclusive.
 type rowRange struct{ first, end int }
 
-// selectRows is Filter.SelectItems for a directory.
-func (d *Directory) selectRows(f *Filter) (ranges []rowRange) {
-	endRow := d.rowCount
-	if f.EndIndex > 0 {
-		endRow = min(f.EndIndex, endRow)
+// selectRows is Filter.SelectItems for a directory. It overwrites ranges.
+func (d *Directory) selectRows(ranges []rowRange, f *Filter) []rowRange {
+	rows := rowRange{f.FirstIndex, d.rowCount}
+	if ranges = ranges[:0]; f.EndIndex > 0 {
+		rows.end = min(f.EndIndex, rows.end)
 	}
-	var sender, member uint32
-	if f.Sender != "" {
-		sender = d.dictionary.findName(f.Sender)
+	if name := cmp.Or(f.Sender, f.Accounts.Member); name == "" && rows.first < rows.end {
+		return append(ranges, rows)
+	} else if name != "" {
+		d.findRows(f, d.dictionary.findMember(name), rows)
 	}
-	if f.Accounts.Member != "" {
-		member = d.dictionary.findName(f.Accounts.Member)
-	}
-	for index := f.FirstIndex; index < endRow; index++ {
-		if (f.Sender != "" && d.getSender(index) != sender) || (f.Accounts.Member != "" && !d.mayInvolve(f, member, index)) {
-			continue
-		}
-		if last := len(ranges) - 1; last >= 0 && ranges[last].end == index {
-			ranges[last].end++
+	for _, index := range d.foundRows {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].end >= index {
+			ranges[last].end = index + 1
 		} else {
 			ranges = append(ranges, rowRange{index, index + 1})
 		}
 	}
+	d.foundRows = d.foundRows[:0]
 	return ranges
 }
 
-// mayInvolve takes the index of the name f.Accounts.Member.
-func (d *Directory) mayInvolve(f *Filter, member uint32, rowIndex int) bool {
-	if kind := types.ItemKind(d.getValue(columnKind, rowIndex)); kind != types.ItemTransfer {
-		return kind == types.ItemOperation
+// findRows sets foundRows to those of rows that f selects for member, in ascending order, with repetitions.
+// It scans only the columns that name members.
+func (d *Directory) findRows(f *Filter, member *dictionaryMember, rows rowRange) {
+	addTransfer := func(index, numberColumn int) {
+		if d.getValue(columnKind, index) == uint32(types.ItemTransfer) && f.hasNumber(d.getValue(numberColumn, index)) {
+			d.foundRows = append(d.foundRows, index)
+		}
 	}
-	return (f.hasNumber(d.getValue(columnFromNumber, rowIndex)) && d.getSender(rowIndex) == member) ||
-		(f.hasNumber(d.getValue(columnToNumber, rowIndex)) && d.getValue(columnRecipient, rowIndex) == member)
-}
-
-func (d *Directory) getSender(rowIndex int) (nameIndex uint32) {
-	_, nameIndex = d.dictionary.getSigner(d.getValue(columnSigner, rowIndex))
-	return nameIndex
+	d.columns[columnSigner].visitValues(rows, member.firstSigner, member.lastSigner, func(index int) {
+		switch _, nameIndex := d.dictionary.getSigner(d.getValue(columnSigner, index)); {
+		case nameIndex != member.nameIndex:
+		case f.Sender != "":
+			d.foundRows = append(d.foundRows, index)
+		default:
+			addTransfer(index, columnFromNumber)
+		}
+	})
+	if f.Sender != "" {
+		return
+	}
+	d.columns[columnRecipient].visitValues(rows, member.nameIndex, member.nameIndex, func(index int) {
+		addTransfer(index, columnToNumber)
+	})
+	d.columns[columnKind].visitValues(rows, uint32(types.ItemOperation), uint32(types.ItemOperation), func(index int) {
+		d.foundRows = append(d.foundRows, index)
+	})
+	slices.Sort(d.foundRows)
 }

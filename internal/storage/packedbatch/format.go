@@ -77,6 +77,19 @@ func (c *column) getValue(rowIndex int) uint32 {
 	return c.base + uint32(binary.LittleEndian.Uint64(c.data[bit/8:])>>(bit%8))&c.mask
 }
 
+// visitValues calls visit with the index of each of rows whose value is from low to high.
+func (c *column) visitValues(rows rowRange, low, high uint32, visit func(rowIndex int)) {
+	if low > high || high < c.base || (low > c.base && low-c.base > c.mask) {
+		return
+	}
+	data, width, mask, offset, span := c.data, c.width, c.mask, c.base-low, high-low
+	for index, bit := rows.first, uint(rows.first)*width; index < rows.end; index, bit = index+1, bit+width {
+		if offset+uint32(binary.LittleEndian.Uint64(data[bit/8:bit/8+wordBytes])>>(bit%8))&mask <= span {
+			visit(index)
+		}
+	}
+}
+
 type row [columnCount]uint32
 
 // appendColumn appends the column at columnIndex of rows, which must not be empty.

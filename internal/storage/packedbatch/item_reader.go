@@ -15,6 +15,7 @@ const maxSkippedBytes = 4 * pageBytes
 type ItemReader struct {
 	directory *Directory
 	payload   io.ReaderAt
+	ranges    []rowRange
 	// offsets has the offset in the payload of each row, as far as they are needed.
 	offsets []int
 	// pages are the verified bytes of the payload from pagesOffset on.
@@ -27,7 +28,8 @@ type ItemReader struct {
 func (r *ItemReader) ReadItems(
 	items []types.BlockItem, directory *Directory, payload io.ReaderAt, filter *Filter,
 ) ([]types.BlockItem, error) {
-	ranges := directory.selectRows(filter)
+	r.ranges = directory.selectRows(r.ranges, filter)
+	ranges := r.ranges
 	if len(ranges) == 0 {
 		return items, nil
 	}
@@ -50,7 +52,8 @@ func (r *ItemReader) ReadItems(
 			return nil, err
 		}
 		// Earlier items alias the output, so it is never overwritten.
-		u.output = slices.Grow(u.output[len(u.output):], 2*len(u.data)+signatureBytes+signerBytes)
+		u.output = slices.Grow(u.output[len(u.output):], len(u.data)+(selected.end-firstRow)*directory.getExpansionBytes())
+		items = slices.Grow(items, selected.end-selected.first)
 		u.appendRows(firstRow, selected.end)
 		expectedCount := len(items) + selected.end - selected.first
 		for itemIndex, item := range types.BatchItems(u.output) {
@@ -63,6 +66,11 @@ func (r *ItemReader) ReadItems(
 		}
 	}
 	return items, nil
+}
+
+// getExpansionBytes returns a little more than what unpacking adds to an average row.
+func (d *Directory) getExpansionBytes() int {
+	return max(d.batchBytes-d.payloadBytes, 0)/d.rowCount + 8
 }
 
 // computeOffsets reports whether the rows before endRow are within the payload.
