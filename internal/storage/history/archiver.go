@@ -17,6 +17,14 @@ const randomProbesPerStep = 16
 
 var errBlockMissing = errors.New("it is not in the archive, on the disk or at the peers that were asked")
 
+// ownArchive reads and repairs the blocks of Options.Archive, which may be nil.
+type ownArchive struct {
+	*catalog
+	damaged damagedBlocks
+	// probeFailure is set while the archive does not answer.
+	probeFailure lastFailure
+}
+
 // archiver is the state of a task that archives groups of blocks.
 type archiver struct {
 	*Index
@@ -31,7 +39,7 @@ type archiver struct {
 }
 
 // selectArchiveHeights returns the heights that the archive must have now.
-func (x *Index) selectArchiveHeights() interval.Range {
+func (x *ownArchive) selectArchiveHeights() interval.Range {
 	if x.options.Retention > 0 && !x.getRole().MustKeepHistory {
 		return interval.New(1, x.source.PrunedHeight())
 	}
@@ -39,12 +47,12 @@ func (x *Index) selectArchiveHeights() interval.Range {
 }
 
 // listUnarchived returns those of heights for which isArchived is false, or that listUnkeptIDs has. It requires mutex.
-func (x *Index) listUnarchived(heights interval.Range) interval.Set {
+func (x *ownArchive) listUnarchived(heights interval.Range) interval.Set {
 	return x.archived.ListGaps(heights).Add(x.manifest.memberIDHeights.ListGaps(heights)...).Add(x.listUnkeptIDs(heights)...)
 }
 
 // listUnkeptIDs returns those of heights whose IDs the disk lacks despite keepsAllIDs. It requires mutex.
-func (x *Index) listUnkeptIDs(heights interval.Range) interval.Set {
+func (x *catalog) listUnkeptIDs(heights interval.Range) interval.Set {
 	if !x.keepsAllIDs() {
 		return nil
 	}
@@ -76,7 +84,7 @@ func (a *archiver) completeArchive() (hasProgress bool, err error) {
 	return false, err
 }
 
-func (x *Index) selectProbeHeights(gaps interval.Set) (heights []uint64) {
+func (x *environment) selectProbeHeights(gaps interval.Set) (heights []uint64) {
 	var interior interval.Set
 	for _, gap := range slices.Backward(gaps) {
 		heights, interior = append(heights, gap.Last, gap.First), interior.Add(interval.New(gap.First+1, gap.Last-1))
@@ -112,7 +120,7 @@ func (a *archiver) archiveHeight(height uint64, needsIndex bool) error {
 
 // archiveBlock returns the block at height once it has read it from the archive. If the
 // archive lacks it, it first writes the copy of the store, or else of a peer.
-func (x *Index) archiveBlock(height uint64) (*types.Block, error) {
+func (x *ownArchive) archiveBlock(height uint64) (*types.Block, error) {
 	header, err := x.source.ReadHeader(height)
 	if isAbsent(err) {
 		return nil, fmt.Errorf("block %d: %w: %w", height, errBlockMissing, err)
@@ -131,7 +139,7 @@ func (x *Index) archiveBlock(height uint64) (*types.Block, error) {
 	return block, err
 }
 
-func (x *Index) findBlockCopy(header *types.Header) (*types.Block, error) {
+func (x *ownArchive) findBlockCopy(header *types.Header) (*types.Block, error) {
 	block, err := x.source.ReadBlock(header.Height)
 	if !isAbsent(err) {
 		return block, err

@@ -168,7 +168,7 @@ func (r *blockReader) readItems(
 }
 
 // ReadOwnBlock returns the finalized block at height, from the store or else the own archive.
-func (x *Index) ReadOwnBlock(height uint64) (*types.Block, error) {
+func (x *ownArchive) ReadOwnBlock(height uint64) (*types.Block, error) {
 	block, err := x.source.ReadBlock(height)
 	if err != nil && x.options.Archive != nil {
 		block, err = x.readArchivedBlock(height)
@@ -179,7 +179,7 @@ func (x *Index) ReadOwnBlock(height uint64) (*types.Block, error) {
 	return block, nil
 }
 
-func (x *Index) readArchivedBlock(height uint64) (*types.Block, error) {
+func (x *ownArchive) readArchivedBlock(height uint64) (*types.Block, error) {
 	header, err := x.source.ReadHeader(height)
 	if err != nil {
 		return nil, err

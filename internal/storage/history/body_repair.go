@@ -12,7 +12,7 @@ var errNoSource = errors.New("neither the archive nor a peer has the missing dat
 
 // restoreMissingBody copies one body into the store from an archive, the node's own or a
 // peer's. Backfill fetches only the bodies that peers have on their disks.
-func (x *Index) restoreMissingBody() (hasProgress bool, err error) {
+func (x *ownArchive) restoreMissingBody() (hasProgress bool, err error) {
 	missing, _ := x.source.ListMissing()
 	for _, height := range x.selectProbeHeights(interval.Set(missing).Remove(interval.New(1, x.source.PrunedHeight()))) {
 		header, headerErr := x.source.ReadHeader(height)
@@ -31,7 +31,7 @@ func (x *Index) restoreMissingBody() (hasProgress bool, err error) {
 }
 
 // fetchBody returns the verified block of header, or nil.
-func (x *Index) fetchBody(header *types.Header) *types.Block {
+func (x *ownArchive) fetchBody(header *types.Header) *types.Block {
 	if x.options.Archive != nil && x.probeFailure.get() == nil {
 		if block, err := x.readArchivedBlock(header.Height); err == nil {
 			return block

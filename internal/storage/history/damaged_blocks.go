@@ -48,7 +48,7 @@ func (d *damagedBlocks) remove(height uint64) {
 
 // checkBlockDamage starts the repair of the archived block at height if err, the result of a
 // read of it, shows damage. It reports whether that damage was unknown.
-func (x *Index) checkBlockDamage(height uint64, err error) (isNew bool) {
+func (x *ownArchive) checkBlockDamage(height uint64, err error) (isNew bool) {
 	if !errors.Is(err, archive.ErrDamaged) {
 		return false
 	}
@@ -62,7 +62,7 @@ func (x *Index) checkBlockDamage(height uint64, err error) (isNew bool) {
 }
 
 // loadDamagedBlocks ignores a damaged file, because the scrubber finds the same heights again.
-func (x *Index) loadDamagedBlocks() error {
+func (x *ownArchive) loadDamagedBlocks() error {
 	encoded, err := recordlog.ReadFile(x.fs, x.joinPath(damagedBlocksName), damagedBlocksFormat)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, recordlog.ErrDamaged) {
 		return nil
@@ -74,7 +74,7 @@ func (x *Index) loadDamagedBlocks() error {
 	return err
 }
 
-func (x *Index) saveDamagedBlocks() error {
+func (x *ownArchive) saveDamagedBlocks() error {
 	heights := x.damaged.list()
 	if slices.Equal(heights, x.damaged.saved) {
 		return nil

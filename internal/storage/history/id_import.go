@@ -9,6 +9,17 @@ import (
 	"marlowe.example/marrow/internal/storage/history/table"
 )
 
+// idImporter copies the IDs of all members from lists.
+type idImporter struct {
+	*indexer
+	lists       *idListStore
+	remoteState *remoteState
+	// pendingImport and importWindow belong to the caller of ImportIDPage.
+	pendingImport idImport
+	importWindow  importWindow
+	importFailure lastFailure
+}
+
 // idImport has the fetched lists from firstHeight on that are not flushed yet.
 type idImport struct {
 	firstHeight uint64
@@ -17,7 +28,7 @@ type idImport struct {
 }
 
 // listMissingIDLists returns the pruned heights whose lists the disk must have, and lacks. It requires mutex.
-func (x *Index) listMissingIDLists() interval.Set {
+func (x *idListStore) listMissingIDLists() interval.Set {
 	if x.isPrunedFamily(familyIDLists) {
 		return nil
 	}
@@ -27,21 +38,21 @@ func (x *Index) listMissingIDLists() interval.Set {
 // selectImportHeights returns the lowest heights whose IDs are unknown, or else that lack their lists, up
 // to the end of their group, if the store will not get their bodies. Otherwise it returns false.
 // It omits the heights that importWindow has skipped.
-func (x *Index) selectImportHeights() (interval.Range, bool) {
+func (x *idImporter) selectImportHeights() (interval.Range, bool) {
 	if x.getRole().HasArchiveNodes && !x.keepsAllIDs() {
 		return interval.Range{}, false
 	}
 	// A working archive supplies its own heights, and an archive node fetches the blocks that it has pruned.
 	var supplied interval.Range
 	if x.options.Archive != nil && x.getArchiveFailure() == nil {
-		supplied = x.selectArchiveHeights()
-	} else if x.needsUnpruning() && x.remote.unpruneFailure.get() == nil {
+		supplied = x.lists.selectArchiveHeights()
+	} else if x.needsUnpruning() && x.remoteState.unpruneFailure.get() == nil {
 		supplied = interval.New(1, x.source.PrunedHeight())
 	}
 	x.mutex.RLock()
 	heights := interval.New(1, x.coverage.MissingIDHeight)
 	gaps := x.listIDHeights().Add(x.archived...).ListGaps(heights).Add(x.listUnkeptIDs(heights)...).Remove(supplied)
-	listGaps := x.listMissingIDLists()
+	listGaps := x.lists.listMissingIDLists()
 	// The lists are read from the blocks that the archive is known to have.
 	for _, unindexed := range x.archived.ListGaps(supplied) {
 		listGaps = listGaps.Remove(unindexed)
@@ -61,7 +72,7 @@ func (x *Index) selectImportHeights() (interval.Range, bool) {
 
 // lacksBody reports whether the block at height is pruned or has only its header. Backfill
 // stores a header alone only if no peer has sent the body.
-func (x *Index) lacksBody(height uint64) bool {
+func (x *environment) lacksBody(height uint64) bool {
 	if height <= x.source.PrunedHeight() {
 		return true
 	}
@@ -69,21 +80,21 @@ func (x *Index) lacksBody(height uint64) bool {
 	return err == nil && !x.isStored(height)
 }
 
-func (x *Index) setMediaError(r *run, failure *table.ReadError) {
+func (x *catalog) setMediaError(r *run, failure *table.ReadError) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	r.mediaError = failure
 }
 
 // listUnreadableIDLists requires mutex.
-func (x *Index) listUnreadableIDLists() []*run {
+func (x *idListStore) listUnreadableIDLists() []*run {
 	return slices.DeleteFunc(slices.Clone(x.manifest.runs[familyIDLists]), func(r *run) bool { return r.mediaError == nil })
 }
 
 // discardUnreadableIDLists discards one run of lists whose media error persists, once peers serve its heights.
-func (x *Index) discardUnreadableIDLists(fetchPage func(IDPageRequest) ([]byte, error)) error {
+func (x *idImporter) discardUnreadableIDLists(fetchPage func(IDPageRequest) ([]byte, error)) error {
 	x.mutex.RLock()
-	unreadable := x.listUnreadableIDLists()
+	unreadable := x.lists.listUnreadableIDLists()
 	if len(unreadable) == 0 {
 		x.mutex.RUnlock()
 		return nil
@@ -104,7 +115,7 @@ func (x *Index) discardUnreadableIDLists(fetchPage func(IDPageRequest) ([]byte, 
 
 // ImportIDPage adds one page of the IDs of unavailable blocks, from the own lists or else from
 // fetchPage, which must return a trusted result of ReadIDPage. Calls must not be concurrent.
-func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
+func (x *idImporter) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (hasProgress bool, err error) {
 	defer func() { x.importFailure.set(err) }()
 	fetchPage = x.preferArchiveNodes(fetchPage)
 	discardErr := x.discardUnreadableIDLists(fetchPage)
@@ -121,7 +132,7 @@ func (x *Index) ImportIDPage(fetchPage func(IDPageRequest) ([]byte, error)) (has
 		}
 	}
 	request := window.limitRequest(IDPageRequest{Position{heights.First + uint64(len(state.complete)), uint32(len(state.partial))}, heights.Last})
-	encoded, err := x.ReadIDPage(request)
+	encoded, err := x.lists.ReadIDPage(request)
 	if err != nil {
 		encoded, err = fetchPage(request)
 	}
@@ -159,7 +170,7 @@ type encodedValue []byte
 func (v *encodedValue) Code(c *codec.Coder) { c.Rest((*[]byte)(v)) }
 
 // preferArchiveNodes returns a function that calls fetchPage only if no majority of the archive nodes names the page.
-func (x *Index) preferArchiveNodes(fetchPage func(IDPageRequest) ([]byte, error)) func(IDPageRequest) ([]byte, error) {
+func (x *idImporter) preferArchiveNodes(fetchPage func(IDPageRequest) ([]byte, error)) func(IDPageRequest) ([]byte, error) {
 	return func(request IDPageRequest) ([]byte, error) {
 		var page encodedValue
 		if x.getRole().HasArchiveNodes && x.fetchAgreed(&allIDsQuery{request}, &page) == nil {
@@ -183,8 +194,8 @@ func (s *idImport) addPage(encoded []byte) error {
 	return nil
 }
 
-func (x *Index) flushImport(state *idImport) error {
-	if err := x.writeIDLists(state.firstHeight, state.complete); err != nil {
+func (x *idImporter) flushImport(state *idImport) error {
+	if err := x.lists.writeIDLists(state.firstHeight, state.complete); err != nil {
 		return err
 	}
 	heights := interval.New(state.firstHeight, state.firstHeight+uint64(len(state.complete))-1)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -50,9 +52,19 @@ func (l idLists) countIDs() (idCount int) {
 	return idCount
 }
 
+// idListStore stores and serves the lists.
+type idListStore struct {
+	*ownArchive
+	// archivedPages caches the results of ReadIDPage that needed the archive, so that a
+	// peer's retry succeeds even if the archive is slower than the peer's timeout.
+	archivedPages *lru.Cache[IDPageRequest, []byte]
+	// listingMutex serializes the writes.
+	listingMutex sync.Mutex
+}
+
 // writeIDLists stores the lists of the heights from firstHeight on, except those that
 // are stored. Their runs are segments that have only a layouts tree.
-func (x *Index) writeIDLists(firstHeight uint64, lists idLists) error {
+func (x *idListStore) writeIDLists(firstHeight uint64, lists idLists) error {
 	x.listingMutex.Lock()
 	defer x.listingMutex.Unlock()
 	x.mutex.RLock()
@@ -76,7 +88,7 @@ func (x *Index) writeIDLists(firstHeight uint64, lists idLists) error {
 }
 
 // saveIDLists stores the lists of the blocks of group that are in the store.
-func (x *Index) saveIDLists(group interval.Range) error {
+func (x *idListStore) saveIDLists(group interval.Range) error {
 	var lists idLists
 	firstHeight, yield := group.First, x.newPacedYield()
 	return visitNumbers(group, table.Forward, func(height uint64) error {
@@ -96,7 +108,7 @@ func (x *Index) saveIDLists(group interval.Range) error {
 }
 
 // findIDLists returns the retained run with the list of height, or nil.
-func (x *Index) findIDLists(height uint64) *run {
+func (x *idListStore) findIDLists(height uint64) *run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, listed := range x.manifest.runs[familyIDLists] {
@@ -107,7 +119,7 @@ func (x *Index) findIDLists(height uint64) *run {
 	return nil
 }
 
-func (x *Index) readIDList(height uint64) (ids idList, _ error) {
+func (x *idListStore) readIDList(height uint64) (ids idList, _ error) {
 	if stored := x.findIDLists(height); stored != nil {
 		defer releaseRuns(stored)
 		err := segmentPartition{stored, stored.file.Reader}.readValue(height, layoutPosition, &ids)
@@ -135,7 +147,7 @@ func (r *IDPageRequest) Code(c *codec.Coder) {
 
 // ReadIDPage returns the first part of the requested IDs, from the disk or the archive. Every
 // node that has them returns the same bytes. The result is read-only.
-func (x *Index) ReadIDPage(request IDPageRequest) ([]byte, error) {
+func (x *idListStore) ReadIDPage(request IDPageRequest) ([]byte, error) {
 	if encoded, isCached := x.archivedPages.Get(request); isCached {
 		return encoded, nil
 	}
@@ -168,7 +180,7 @@ func (x *Index) ReadIDPage(request IDPageRequest) ([]byte, error) {
 
 // readArchivedIDLists returns the lists from firstHeight on, until lastHeight or until they
 // have idCount IDs. Those after the first list have at most one page of IDs, plus one block's.
-func (x *Index) readArchivedIDLists(firstHeight, lastHeight uint64, idCount int) (idLists, error) {
+func (x *idListStore) readArchivedIDLists(firstHeight, lastHeight uint64, idCount int) (idLists, error) {
 	var headers []*types.Header
 	for height := firstHeight; height <= lastHeight && idCount > 0; height++ {
 		header, err := x.source.ReadHeader(height)

@@ -50,12 +50,12 @@ func newIDMerge(merge table.Merge, level idLevel) contentWriter {
 }
 
 // flushIDs records that ids are the IDs of all members in heights.
-func (x *Index) flushIDs(ids *table.Memory, heights interval.Range) error {
+func (x *indexer) flushIDs(ids *table.Memory, heights interval.Range) error {
 	return x.flushIDRun(familyIDs, ids, heights, func() bool { return true })
 }
 
 // flushIDRun changes nothing unless isCurrent, which is called under mutex, holds after the write.
-func (x *Index) flushIDRun(kind family, ids *table.Memory, heights interval.Range, isCurrent func() bool) error {
+func (x *indexer) flushIDRun(kind family, ids *table.Memory, heights interval.Range, isCurrent func() bool) error {
 	var written []*run
 	if ids.Len() > 0 {
 		flushed, err := x.writeRun(heights, x.yield, newIDMerge(ids.NewMerge(), levelResident))

@@ -48,8 +48,11 @@ type idSource struct {
 	keys []table.Record
 }
 
+// idSearcher finds IDs in the memtables and runs.
+type idSearcher struct{ *indexer }
+
 // searchDisk reads no block and no archive.
-func (x *Index) searchDisk(query idQuery) (matches idMatches, _ error) {
+func (x *idSearcher) searchDisk(query idQuery) (matches idMatches, _ error) {
 	keys, sorted := make([]uint64, len(query.ids)), make([]table.Record, len(query.ids))
 	for index := range query.ids {
 		keys[index] = x.manifest.hasher.hashID(&query.ids[index])
@@ -81,7 +84,7 @@ func (x *Index) searchDisk(query idQuery) (matches idMatches, _ error) {
 
 // findCoveredHeight returns the height through which the disk has all IDs of member, or of all members
 // if that is empty. It requires mutex.
-func (x *Index) findCoveredHeight(member string) uint64 {
+func (x *idSearcher) findCoveredHeight(member string) uint64 {
 	heights := x.listIDHeights()
 	if x.manifest.isOwnMember(member) {
 		heights = heights.Add(x.manifest.memberIDHeights...)
@@ -94,7 +97,7 @@ func (x *Index) findCoveredHeight(member string) uint64 {
 
 // selectIDRuns returns the fewest runs that have all local IDs of member, or of all members if that is
 // empty. The result is read-only. It requires mutex.
-func (x *Index) selectIDRuns(member string) []*run {
+func (x *idSearcher) selectIDRuns(member string) []*run {
 	m := x.manifest
 	shared, isComplete := m.runs[familyIDs], x.coverage.MissingIDHeight == 0
 	if m.isOwnMember(member) {
@@ -128,7 +131,7 @@ type probe struct {
 	key table.Record
 }
 
-// retainSources requires Index.mutex, which guards the runs' first keys.
+// retainSources requires catalog.mutex, which guards the runs' first keys.
 func (s *runSearch) retainSources(runs []*run, sorted []table.Record) {
 	for _, r := range runs {
 		keys := sorted[sort.Search(len(sorted), func(index int) bool { return sorted[index].Key >= r.firstKey }):]

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/internal/base/crypto/merkle"
 	"marlowe.example/marrow/internal/base/interval"
@@ -13,8 +14,20 @@ import (
 // itemsPerHashingStep bounds the hashing between two yields to about 1 ms.
 const itemsPerHashingStep = 2048
 
+// indexer turns published and stored blocks into memtables, and those into runs.
+type indexer struct {
+	*catalog
+	published publishedBlocks
+	// startup ends when the blocks of the last process's memtables are indexed again.
+	startup sync.WaitGroup
+	// indexingMutex serializes the indexing of published blocks.
+	indexingMutex sync.Mutex
+	// expectedIDCount is the size of the last full memtable, until a new one uses it. mutex guards it.
+	expectedIDCount uint64
+}
+
 // advanceIndex indexes the published blocks and one missing block, and flushes what is due.
-func (x *Index) advanceIndex() (hasProgress bool, _ error) {
+func (x *indexer) advanceIndex() (hasProgress bool, _ error) {
 	x.indexPublished()
 	x.dropPrunedRuns()
 	if err := errors.Join(x.flushMemtables(), x.commitManifest()); err != nil {
@@ -23,7 +36,7 @@ func (x *Index) advanceIndex() (hasProgress bool, _ error) {
 	return x.indexMissingBlock(x.yield), nil
 }
 
-func (x *Index) flushMemtables() error {
+func (x *indexer) flushMemtables() error {
 	for m := x.sealNextMemtable(); m != nil; m = x.sealNextMemtable() {
 		if err := x.flushMemtable(m); err != nil {
 			return err
@@ -33,7 +46,7 @@ func (x *Index) flushMemtables() error {
 }
 
 // flushMemtable replaces a sealed memtable with a segment and, if it has new IDs, ID runs.
-func (x *Index) flushMemtable(m *memtable) error {
+func (x *indexer) flushMemtable(m *memtable) error {
 	member := x.followMember()
 	x.mutex.RLock()
 	hasNewIDs := !x.manifest.idHeights.Covers(m.heights)
@@ -66,7 +79,7 @@ func (x *Index) flushMemtable(m *memtable) error {
 
 // indexMissingBlock indexes one stored block at an end of a gap, the newest if
 // possible, and reports whether it did.
-func (x *Index) indexMissingBlock(yield func() error) bool {
+func (x *indexer) indexMissingBlock(yield func() error) bool {
 	missing, _ := x.source.ListMissing()
 	x.mutex.RLock()
 	heights, hasCapacity := interval.New(x.coverage.PrunedHeight+1, x.coverage.Height), x.hasMemtableCapacity()
@@ -97,7 +110,7 @@ func (x *Index) indexMissingBlock(yield func() error) bool {
 }
 
 // indexStoredBlock returns the index of block and the digests of its IDs.
-func (x *Index) indexStoredBlock(block *types.Block, yield func() error) (*blockIndex, []types.IDDigest, error) {
+func (x *indexer) indexStoredBlock(block *types.Block, yield func() error) (*blockIndex, []types.IDDigest, error) {
 	ids := make([]types.IDDigest, 0, len(block.Results.Outcomes))
 	var outcomes merkle.Tree
 	var leaves [][32]byte

@@ -69,7 +69,7 @@ func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDiges
 
 // MatchArchivedIDs returns the ascending indexes of the IDs for which FindOutcomes would read
 // the archive or the archive nodes. It reads only the local disk.
-func (x *Index) MatchArchivedIDs(ids []types.IDDigest) (indexes []int) {
+func (x *idSearcher) MatchArchivedIDs(ids []types.IDDigest) (indexes []int) {
 	if x.options.Archive == nil && x.getRemoteHeights().IsEmpty() {
 		return nil
 	}
@@ -95,7 +95,7 @@ func wrapLookupError(err error) error {
 	return fmt.Errorf("look up IDs: %w: %w", ErrUnavailable, err)
 }
 
-func (x *Index) findArchivedCandidates(ctx context.Context, segments []*run, ids []types.IDDigest) (candidates []candidate, _ error) {
+func (x *idSearcher) findArchivedCandidates(ctx context.Context, segments []*run, ids []types.IDDigest) (candidates []candidate, _ error) {
 	// In key order, neighboring IDs share the nodes of a tree.
 	keys := make([]table.Record, len(ids))
 	for index := range ids {
@@ -121,7 +121,7 @@ func (x *Index) findArchivedCandidates(ctx context.Context, segments []*run, ids
 }
 
 // searchArchivedSegment takes keys whose values are the indexes of their IDs.
-func (x *Index) searchArchivedSegment(ctx context.Context, segment *run, keys []table.Record) (candidates []candidate, _ error) {
+func (x *idSearcher) searchArchivedSegment(ctx context.Context, segment *run, keys []table.Record) (candidates []candidate, _ error) {
 	cursor := x.newReader(ctx, segment).NewTreeCursor(segment.sortedIDs)
 	for _, key := range keys {
 		for hasRow := cursor.Seek(key.Key, 0); hasRow && cursor.Row().Key == key.Key; hasRow = cursor.Step(table.Forward) {

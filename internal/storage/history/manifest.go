@@ -64,7 +64,7 @@ func (m *manifest) getIDHeights(kind family) *interval.Set {
 }
 
 // editManifest runs edit under mutex. A background task then saves the manifest.
-func (x *Index) editManifest(edit func()) {
+func (x *catalog) editManifest(edit func()) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	edit()
@@ -74,14 +74,14 @@ func (x *Index) editManifest(edit func()) {
 }
 
 // insertRun is called within editManifest.
-func (x *Index) insertRun(kind family, inserted *run) {
+func (x *catalog) insertRun(kind family, inserted *run) {
 	runs := append(x.manifest.runs[kind], inserted)
 	slices.SortStableFunc(runs, func(left, right *run) int { return cmp.Compare(left.heights.First, right.heights.First) })
 	x.manifest.runs[kind] = runs
 }
 
 // dropRuns removes the matching runs. It is called within editManifest.
-func (x *Index) dropRuns(kind family, isMatch func(*run) bool) {
+func (x *catalog) dropRuns(kind family, isMatch func(*run) bool) {
 	x.manifest.runs[kind] = slices.DeleteFunc(x.manifest.runs[kind], func(listed *run) bool {
 		if !isMatch(listed) {
 			return false
@@ -96,7 +96,7 @@ func (x *Index) dropRuns(kind family, isMatch func(*run) bool) {
 func matchAnyRun(*run) bool { return true }
 
 // dropSegmentsWithoutIDs makes the indexer read their blocks again. It is called within editManifest.
-func (x *Index) dropSegmentsWithoutIDs() {
+func (x *catalog) dropSegmentsWithoutIDs() {
 	x.dropRuns(familySegments, func(segment *run) bool {
 		return !x.manifest.idHeights.Covers(segment.heights.Intersect(interval.New(x.coverage.PrunedHeight+1, math.MaxUint64)))
 	})
@@ -104,7 +104,7 @@ func (x *Index) dropSegmentsWithoutIDs() {
 
 // dropHeightsAbove is called within editManifest. ID runs can keep records of higher
 // heights, which lookups compare with the blocks like all others. The ID lists stay.
-func (x *Index) dropHeightsAbove(height uint64) {
+func (x *catalog) dropHeightsAbove(height uint64) {
 	for _, kind := range []family{familySegments, familyMemberEntries, familyArchived} {
 		x.dropRuns(kind, func(listed *run) bool { return listed.heights.Last > height })
 	}
@@ -114,14 +114,14 @@ func (x *Index) dropHeightsAbove(height uint64) {
 	}
 }
 
-func (x *Index) forgetIDHeights(kind family, forgotten interval.Range) {
+func (x *catalog) forgetIDHeights(kind family, forgotten interval.Range) {
 	heights := x.manifest.getIDHeights(kind)
 	*heights = heights.Remove(forgotten)
 }
 
 // commitManifest saves the manifest if it has changed, and then removes the files
 // that it no longer lists.
-func (x *Index) commitManifest() error {
+func (x *catalog) commitManifest() error {
 	x.commitMutex.Lock()
 	defer x.commitMutex.Unlock()
 	x.mutex.Lock()

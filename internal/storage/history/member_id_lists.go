@@ -99,7 +99,7 @@ func (x *Index) appendStoredMemberIDs(ids []memberID, height uint64, member stri
 }
 
 // saveMemberIDList records that ids are all IDs of member in heights.
-func (x *Index) saveMemberIDList(member string, ids []memberID, heights interval.Range) error {
+func (x *indexer) saveMemberIDList(member string, ids []memberID, heights interval.Range) error {
 	if heights.IsEmpty() {
 		return nil
 	}
@@ -112,7 +112,7 @@ func (x *Index) saveMemberIDList(member string, ids []memberID, heights interval
 
 // saveMemberIDs stores the own member's IDs of the blocks of group that are in the store,
 // if an earlier release, or a flush for another member, has indexed them.
-func (x *Index) saveMemberIDs(group interval.Range) error {
+func (x *indexer) saveMemberIDs(group interval.Range) error {
 	member, yield := x.followMember(), x.newPacedYield()
 	x.mutex.RLock()
 	gaps := x.manifest.memberIDHeights.ListGaps(group)
@@ -144,7 +144,7 @@ func (x *Index) saveMemberIDs(group interval.Range) error {
 }
 
 // listMissingMemberIDs returns the heights of which no run has the own member's IDs. It requires mutex.
-func (x *Index) listMissingMemberIDs() interval.Set {
+func (x *catalog) listMissingMemberIDs() interval.Set {
 	return x.listIDHeights().Add(x.manifest.memberIDHeights...).ListGaps(interval.New(1, x.coverage.MissingIDHeight))
 }
 

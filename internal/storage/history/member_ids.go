@@ -10,7 +10,7 @@ import (
 func (m *manifest) isOwnMember(member string) bool { return member != "" && member == m.member }
 
 // followMember returns the own member, and drops the history that was kept for another.
-func (x *Index) followMember() string {
+func (x *catalog) followMember() string {
 	x.mutex.RLock()
 	member := x.manifest.member
 	x.mutex.RUnlock()
@@ -33,7 +33,7 @@ func (x *Index) followMember() string {
 }
 
 // flushMemberIDs records that ids are all IDs of member in heights, unless that is no longer the own member.
-func (x *Index) flushMemberIDs(member string, ids *table.Memory, heights interval.Range) error {
+func (x *indexer) flushMemberIDs(member string, ids *table.Memory, heights interval.Range) error {
 	return x.flushIDRun(familyMemberIDs, ids, heights, func() bool { return x.manifest.member == member })
 }
 

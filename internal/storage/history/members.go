@@ -19,7 +19,7 @@ type memberTable struct {
 }
 
 // getMembers returns a table with every member that a stored block can have entries for.
-func (x *Index) getMembers() *memberTable {
+func (x *environment) getMembers() *memberTable {
 	members := x.ledger.Registry().Members
 	if current := x.members.Load(); current != nil && current.memberCount >= len(members) {
 		return current

@@ -22,7 +22,7 @@ const (
 )
 
 // memtable indexes consecutive blocks in memory. It grows at both ends, because
-// backfill proceeds downwards. Index.mutex guards it until it is sealed.
+// backfill proceeds downwards. catalog.mutex guards it until it is sealed.
 type memtable struct {
 	heights interval.Range
 	// The elements of blocks are never overwritten, so readers may keep the slice.
@@ -70,7 +70,7 @@ func (m *memtable) insertIDs(block *blockIndex, ids []types.IDDigest, hasher idH
 
 // insertBlock advances the finalized height to block, and adds block to a
 // memtable if it is missing and there is capacity.
-func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
+func (x *indexer) insertBlock(block *blockIndex, ids []types.IDDigest) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	height := block.header.Height
@@ -88,7 +88,7 @@ func (x *Index) insertBlock(block *blockIndex, ids []types.IDDigest) {
 }
 
 // selectMemtable returns a memtable that can take block. It requires mutex.
-func (x *Index) selectMemtable(block *blockIndex) *memtable {
+func (x *indexer) selectMemtable(block *blockIndex) *memtable {
 	if index := slices.IndexFunc(x.memtables, func(m *memtable) bool { return m.canInsert(block) }); index >= 0 {
 		return x.memtables[index]
 	}
@@ -100,7 +100,7 @@ func (x *Index) selectMemtable(block *blockIndex) *memtable {
 }
 
 // hasMemtableCapacity requires mutex. A closed index has no capacity.
-func (x *Index) hasMemtableCapacity() bool {
+func (x *indexer) hasMemtableCapacity() bool {
 	itemCount := 0
 	for _, memtable := range x.memtables {
 		itemCount += memtable.itemCount
@@ -109,7 +109,7 @@ func (x *Index) hasMemtableCapacity() bool {
 }
 
 // sealNextMemtable returns a memtable that is due for a flush, or nil.
-func (x *Index) sealNextMemtable() *memtable {
+func (x *indexer) sealNextMemtable() *memtable {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, m := range x.memtables {

@@ -12,9 +12,12 @@ import (
 // yieldsPerNestedMerge makes a merge look for other due merges after every 16 MiB.
 const yieldsPerNestedMerge = 64
 
-// newMerger returns a task step that performs one due merge in families. A merge can
+// merger plans and performs the merges of runs.
+type merger struct{ *catalog }
+
+// newMergeStep returns a task step that performs one due merge in families. A merge can
 // take days, so it runs the merges that become due meanwhile from its yield function.
-func (x *Index) newMerger(families ...family) func() (bool, error) {
+func (x *merger) newMergeStep(families ...family) func() (bool, error) {
 	pace, yieldCount := x.newPacedYield(), 0
 	var runStep func() (bool, error)
 	yield := func() error {
@@ -35,7 +38,7 @@ func (x *Index) newMerger(families ...family) func() (bool, error) {
 	return runStep
 }
 
-func (x *Index) reserveMerge(kind family) *mergePlan {
+func (x *merger) reserveMerge(kind family) *mergePlan {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	plan := x.planMerge(kind)
@@ -48,7 +51,7 @@ func (x *Index) reserveMerge(kind family) *mergePlan {
 }
 
 // consumeKeys removes the plan's keys from r if that is an input, and reports whether r has none left.
-// It requires Index.mutex.
+// It requires catalog.mutex.
 func (p *mergePlan) consumeKeys(r *run) (isEmpty bool) {
 	if !slices.Contains(p.inputs, r) {
 		return false
@@ -61,7 +64,7 @@ func (p *mergePlan) consumeKeys(r *run) (isEmpty bool) {
 }
 
 // mergeRuns performs a reserved merge.
-func (x *Index) mergeRuns(kind family, plan *mergePlan, yield func() error) error {
+func (x *merger) mergeRuns(kind family, plan *mergePlan, yield func() error) error {
 	inputs := plan.inputs
 	merged, err := x.writeMerged(kind, plan, yield)
 	isListed := false
@@ -83,7 +86,7 @@ func (x *Index) mergeRuns(kind family, plan *mergePlan, yield func() error) erro
 }
 
 // writeMerged returns a new run of the family kind with the content of the plan's inputs.
-func (x *Index) writeMerged(kind family, plan *mergePlan, yield func() error) (*run, error) {
+func (x *merger) writeMerged(kind family, plan *mergePlan, yield func() error) (*run, error) {
 	inputs := plan.inputs
 	heights, readers := inputs[0].heights, make([]table.Reader, len(inputs))
 	for index, input := range inputs {
@@ -121,12 +124,12 @@ func (x *Index) writeMerged(kind family, plan *mergePlan, yield func() error) (*
 }
 
 // needsStoredFilter holds only while validators look up the IDs of every block.
-func (x *Index) needsStoredFilter(kind family, level idLevel) bool {
+func (x *environment) needsStoredFilter(kind family, level idLevel) bool {
 	return kind == familyIDs && level >= levelUpper && x.ledger.Registry().Rules().ChecksForgottenIDs
 }
 
 // getMergeArchive retries failed requests, unless the index is deterministic and so must not sleep.
-func (x *Index) getMergeArchive() *archive.Archive {
+func (x *environment) getMergeArchive() *archive.Archive {
 	if x.options.Random != nil {
 		return x.options.Archive
 	}

@@ -80,13 +80,15 @@ func newMergePlan(inputs []*run, level idLevel) *mergePlan {
 }
 
 // mayExpire reports whether pruning will drop runs of the family.
-func (x *Index) mayExpire(kind family) bool { return x.options.Retention > 0 && x.isPrunedFamily(kind) }
+func (x *environment) mayExpire(kind family) bool {
+	return x.options.Retention > 0 && x.isPrunedFamily(kind)
+}
 
 // hasShards reports whether the family's large ID runs are divided by key, rather than by height.
-func (x *Index) hasShards(kind family) bool { return kind.isHashed() && !x.mayExpire(kind) }
+func (x *environment) hasShards(kind family) bool { return kind.isHashed() && !x.mayExpire(kind) }
 
 // planMerge returns the family's next merge, or nil. It requires mutex.
-func (x *Index) planMerge(kind family) *mergePlan {
+func (x *merger) planMerge(kind family) *mergePlan {
 	limits, runs := &x.options.limits, x.manifest.runs[kind]
 	if kind == familyArchived {
 		return newMergePlan(selectAlignedInputs(runs, x.source.GroupSize(), limits.archiveFanIn), 0)
@@ -114,7 +116,7 @@ func (x *Index) planMerge(kind family) *mergePlan {
 }
 
 // isFinal reports whether r must not be merged with runs of other heights. It requires mutex.
-func (x *Index) isFinal(kind family, r *run) bool {
+func (x *merger) isFinal(kind family, r *run) bool {
 	if r.isShard() || r.isDraining() || r.pageCount > table.MaxFilePages/2 {
 		return true
 	}

@@ -34,7 +34,8 @@ type mergeSimulation struct {
 
 func newMergeSimulation(kind family, options Options) *mergeSimulation {
 	options.limits = defaultLimits
-	index := &Index{options: options, manifest: new(manifest), ledger: testLedger}
+	index := newIndex(&environment{source: new(fakeStore), ledger: testLedger, options: options})
+	index.manifest = new(manifest)
 	return &mergeSimulation{Index: index, kind: kind, random: rand.New(rand.NewPCG(1, 2))}
 }
 

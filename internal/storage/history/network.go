@@ -22,7 +22,7 @@ type Network interface {
 	FetchAgreed(ctx context.Context, query []byte) ([]byte, error)
 }
 
-func (x *Index) getRole() archivenet.Role {
+func (x *environment) getRole() archivenet.Role {
 	if x.options.Network == nil {
 		return archivenet.NoRole
 	}
@@ -30,14 +30,14 @@ func (x *Index) getRole() archivenet.Role {
 }
 
 // keepsAllIDs reports whether the disk must have every member's IDs, with the lists that peers copy.
-func (x *Index) keepsAllIDs() bool {
+func (x *environment) keepsAllIDs() bool {
 	role := x.getRole()
 	return x.options.KeepsAllIDs || role.MustKeepAllIDs || (x.options.Archive == nil && !role.HasArchiveNodes)
 }
 
 // getRemoteHeights returns the pruned heights that the node reads through the archive nodes. Those
 // that its own archive has indexed are left out, unless they lie between others.
-func (x *Index) getRemoteHeights() interval.Range {
+func (x *catalog) getRemoteHeights() interval.Range {
 	pruned := x.getRole().Archived.Intersect(interval.New(1, x.source.PrunedHeight()))
 	if pruned.IsEmpty() {
 		return interval.New(1, 0)
@@ -51,7 +51,7 @@ func (x *Index) getRemoteHeights() interval.Range {
 	return gaps[0].Extend(gaps[len(gaps)-1])
 }
 
-// remoteState is the part of an Index that concerns the archive nodes.
+// remoteState is the state that concerns the archive nodes.
 type remoteState struct {
 	lastBlock                           atomic.Pointer[types.Block]
 	outcomes                            *lru.Cache[Position, Outcome]

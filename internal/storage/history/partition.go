@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"sync/atomic"
 
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
@@ -23,8 +24,16 @@ type partition interface {
 	addChanges(firstKey uint64, chunks interval.Range, changes []uint64) error
 }
 
+// partitionReader finds the partitions of heights.
+type partitionReader struct {
+	*indexer
+	blocks *blockFetcher
+	// unlistedBlock is the last block that a read has indexed on demand.
+	unlistedBlock atomic.Pointer[blockIndex]
+}
+
 // readPartition calls read with the partition that holds height, and its heights.
-func (x *Index) readPartition(height uint64, read func(partition, interval.Range) error) error {
+func (x *partitionReader) readPartition(height uint64, read func(partition, interval.Range) error) error {
 	x.startup.Wait()
 	coverage := x.includeHeight(height)
 	if height == 0 || height > coverage.Height {
@@ -45,7 +54,7 @@ func (x *Index) readPartition(height uint64, read func(partition, interval.Range
 }
 
 // findPartition returns a memtable's blocks, or a retained segment, or neither.
-func (x *Index) findPartition(height uint64) (memoryPartition, *run) {
+func (x *partitionReader) findPartition(height uint64) (memoryPartition, *run) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, memtable := range x.memtables {
@@ -65,7 +74,7 @@ func (x *Index) findPartition(height uint64) (memoryPartition, *run) {
 	return nil, segments[sort.Search(len(segments), func(index int) bool { return segments[index].heights.Last >= height })].retain()
 }
 
-func (x *Index) readLayout(height uint64) (layout *blockLayout, err error) {
+func (x *partitionReader) readLayout(height uint64) (layout *blockLayout, err error) {
 	err = x.readBlockPartition(height, func(p partition) (err error) {
 		layout, err = p.readLayout(height)
 		return err
@@ -78,7 +87,7 @@ func (x *Index) readLayout(height uint64) (layout *blockLayout, err error) {
 
 // readBlockPartition is readPartition for one block. It indexes a block that is
 // missing from the index on demand, so that receipts do not wait for a rebuild.
-func (x *Index) readBlockPartition(height uint64, read func(partition) error) error {
+func (x *partitionReader) readBlockPartition(height uint64, read func(partition) error) error {
 	isIndexed := false
 	err := x.readPartition(height, func(p partition, _ interval.Range) error {
 		isIndexed = true
@@ -89,7 +98,7 @@ func (x *Index) readBlockPartition(height uint64, read func(partition) error) er
 	}
 	indexed := x.unlistedBlock.Load()
 	if indexed == nil || indexed.header.Height != height {
-		block, err := x.ReadBlock(height)
+		block, err := x.blocks.ReadBlock(height)
 		if err != nil {
 			return err
 		}
@@ -112,7 +121,7 @@ func getStart(numbers interval.Range, direction table.Direction) uint64 {
 
 // visitPostings passes key's postings to visit in direction, until that fails. While
 // visit runs, it holds no partition.
-func (x *Index) visitPostings(key uint64, heights interval.Range, direction table.Direction, visit func(table.Row) error) error {
+func (x *partitionReader) visitPostings(key uint64, heights interval.Range, direction table.Direction, visit func(table.Row) error) error {
 	for remaining := (interval.Set{}).Add(heights); len(remaining) > 0; {
 		var postings []table.Row
 		var done interval.Range
@@ -133,7 +142,7 @@ func (x *Index) visitPostings(key uint64, heights interval.Range, direction tabl
 
 // sumChanges returns, for accountCount accounts from firstKey on, the change of the
 // balance in chunks, modulo 2^64.
-func (x *Index) sumChanges(firstKey uint64, accountCount int, chunks interval.Range) (changes []uint64, err error) {
+func (x *partitionReader) sumChanges(firstKey uint64, accountCount int, chunks interval.Range) (changes []uint64, err error) {
 	for changes = make([]uint64, accountCount); accountCount > 0 && !chunks.IsEmpty() && err == nil; {
 		height, _ := unpackChunk(chunks.First)
 		err = x.readPartition(height, func(p partition, available interval.Range) error {

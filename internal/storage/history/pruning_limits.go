@@ -23,7 +23,7 @@ type pruningLimits struct {
 }
 
 // hasFreeSpace reports whether reserveCount reserves are free. It does if the file system cannot tell.
-func (x *Index) hasFreeSpace(reserveCount uint64) bool {
+func (x *environment) hasFreeSpace(reserveCount uint64) bool {
 	usage, err := x.fs.GetDiskUsage(x.directory)
 	return err != nil || usage.AvailBytes >= reserveCount*min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
 }
@@ -64,7 +64,7 @@ func (x *Index) computePruningLimits() (limits pruningLimits) {
 	return limits
 }
 
-func (x *Index) needsUnpruning() bool {
+func (x *environment) needsUnpruning() bool {
 	return x.source.PrunedHeight() > 0 && x.getRole().MustKeepHistory && !x.attestsBucket() && x.hasFreeSpace(2)
 }
 

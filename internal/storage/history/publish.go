@@ -77,7 +77,7 @@ func (p *publishedBlocks) findRecent(height uint64) *ledger.Finalized {
 
 // Publish adds a stored, finalized block. It never waits for I/O or indexing, and
 // every read that starts afterwards includes the block.
-func (x *Index) Publish(finalized *ledger.Finalized) {
+func (x *indexer) Publish(finalized *ledger.Finalized) {
 	p := &x.published
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -91,7 +91,7 @@ func (x *Index) Publish(finalized *ledger.Finalized) {
 }
 
 // WaitForHeight returns nil once a block at height or above is finalized.
-func (x *Index) WaitForHeight(ctx context.Context, height uint64) error {
+func (x *indexer) WaitForHeight(ctx context.Context, height uint64) error {
 	for p := &x.published; ; {
 		p.mutex.Lock()
 		if p.height >= height {
@@ -115,7 +115,7 @@ func (x *Index) WaitForHeight(ctx context.Context, height uint64) error {
 
 // indexPublished indexes the pending blocks. Readers call it too, so that they
 // never wait for a flush or for Options.Yield.
-func (x *Index) indexPublished() {
+func (x *indexer) indexPublished() {
 	x.indexingMutex.Lock()
 	defer x.indexingMutex.Unlock()
 	for finalized := x.published.advance(nil); finalized != nil; finalized = x.published.advance(finalized) {
@@ -126,7 +126,7 @@ func (x *Index) indexPublished() {
 }
 
 // includeHeight returns a coverage that includes height if that is published.
-func (x *Index) includeHeight(height uint64) Coverage {
+func (x *indexer) includeHeight(height uint64) Coverage {
 	if coverage := x.PeekCoverage(); height <= coverage.Height {
 		return coverage
 	}

@@ -50,7 +50,9 @@ type readBack struct {
 }
 
 // attestsBucket reports whether the node's lasting copy is in its archive, and not on its disk.
-func (x *Index) attestsBucket() bool { return x.options.Archive != nil && x.options.Retention > 0 }
+func (x *environment) attestsBucket() bool {
+	return x.options.Archive != nil && x.options.Retention > 0
+}
 
 // listKeptHeights returns the heights of complete groups whose blocks, index and IDs the node's lasting copy has.
 func (r *readBack) listKeptHeights() interval.Set {

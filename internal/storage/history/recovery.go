@@ -19,8 +19,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// startupRecovery fills a new catalog.
+type startupRecovery struct{ *catalog }
+
 // recoverFiles loads the manifest and reconciles it with the directory and the store.
-func (x *Index) recoverFiles() error {
+func (x *startupRecovery) recoverFiles() error {
 	if err := recordlog.MakeDirectory(x.fs, x.directory); err != nil {
 		return err
 	}
@@ -95,7 +98,7 @@ func readManifest(fs vfs.FS, directory string, genesisHash types.Hash, logger *s
 // findVerifiedHeight returns the height up to which the index describes the store's
 // blocks. The hash chain vouches for everything below a segment whose last block matches.
 // hasConflict tells that the store has another block than the index.
-func (x *Index) findVerifiedHeight() (_ uint64, hasConflict bool) {
+func (x *startupRecovery) findVerifiedHeight() (_ uint64, hasConflict bool) {
 	// A migrated manifest has no segments to compare.
 	fallbackHeight := x.coverage.Height
 	for _, segment := range slices.Backward(x.manifest.runs[familySegments]) {
@@ -112,7 +115,7 @@ func (x *Index) findVerifiedHeight() (_ uint64, hasConflict bool) {
 
 // isUnreadable reports whether err shows that r has damage that parity cannot repair. An
 // I/O error can be temporary, so it counts only if the node can rebuild r.
-func (x *Index) isUnreadable(r *run, err error) bool {
+func (x *catalog) isUnreadable(r *run, err error) bool {
 	failure, isReadError := errors.AsType[*table.ReadError](err)
 	if !isReadError || failure.FileID != r.fileID {
 		return false
@@ -122,7 +125,7 @@ func (x *Index) isUnreadable(r *run, err error) bool {
 }
 
 // canRebuild reports whether the store, the ID lists, the archive or the archive nodes have the content of r.
-func (x *Index) canRebuild(r *run) bool {
+func (x *catalog) canRebuild(r *run) bool {
 	pruned := r.heights.Intersect(interval.New(1, x.source.PrunedHeight()))
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
@@ -132,7 +135,7 @@ func (x *Index) canRebuild(r *run) bool {
 }
 
 // checkDamage returns err, after it has started the repair of those of runs that err concerns.
-func (x *Index) checkDamage(err error, runs ...*run) error {
+func (x *catalog) checkDamage(err error, runs ...*run) error {
 	if err == nil {
 		return nil
 	}
@@ -152,7 +155,7 @@ func (x *Index) checkDamage(err error, runs ...*run) error {
 }
 
 // discardRun drops a damaged run, so that its heights are indexed again.
-func (x *Index) discardRun(damaged *run, cause error) {
+func (x *catalog) discardRun(damaged *run, cause error) {
 	x.options.Logger.Warn("a history index file is unreadable; rebuilding it from the blocks",
 		"first_height", damaged.heights.First, "last_height", damaged.heights.Last, "error", cause)
 	x.editManifest(func() {
@@ -166,14 +169,14 @@ func (x *Index) discardRun(damaged *run, cause error) {
 }
 
 // dropRunAndHeights drops a run whose content no other run replaces. It is called within editManifest.
-func (x *Index) dropRunAndHeights(kind family, dropped *run) {
+func (x *catalog) dropRunAndHeights(kind family, dropped *run) {
 	x.dropRuns(kind, func(listed *run) bool { return listed == dropped })
 	if kind.isHashed() {
 		x.forgetIDHeights(kind, dropped.heights)
 	}
 }
 
-func (x *Index) setSuspect(segment *run, isSuspect bool) {
+func (x *catalog) setSuspect(segment *run, isSuspect bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	segment.isSuspect = isSuspect
@@ -181,12 +184,12 @@ func (x *Index) setSuspect(segment *run, isSuspect bool) {
 }
 
 // listSuspectSegments requires mutex.
-func (x *Index) listSuspectSegments() []*run {
+func (x *ownArchive) listSuspectSegments() []*run {
 	segments := slices.Clone(x.manifest.runs[familyArchived])
 	return slices.DeleteFunc(segments, func(segment *run) bool { return !segment.isSuspect })
 }
 
-func (x *Index) checkSuspectSegments() (hasProgress bool, err error) {
+func (x *ownArchive) checkSuspectSegments() (hasProgress bool, err error) {
 	x.mutex.RLock()
 	suspects := x.listSuspectSegments()
 	x.mutex.RUnlock()
@@ -198,7 +201,7 @@ func (x *Index) checkSuspectSegments() (hasProgress bool, err error) {
 
 // checkSuspectSegment discards an archived segment if it is still damaged while the
 // archive serves intact blocks, from which it is then rebuilt.
-func (x *Index) checkSuspectSegment(segment *run) error {
+func (x *ownArchive) checkSuspectSegment(segment *run) error {
 	damage := x.options.Archive.CheckBlob(x.lifetime, segment.blob)
 	if !errors.Is(damage, archive.ErrDamaged) {
 		x.setSuspect(segment, damage != nil)

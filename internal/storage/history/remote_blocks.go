@@ -60,8 +60,14 @@ func decodeBlock(encoded []byte, header *types.Header) (*types.Block, error) {
 	return block, block.CheckBody()
 }
 
+// blockFetcher reads blocks, or their parts, that the node may have only through the archive nodes.
+type blockFetcher struct {
+	*ownArchive
+	remote remoteState
+}
+
 // fetchVerified passes the own header at q's height, and the replies of archive nodes, to verify.
-func (x *Index) fetchVerified(q *heightQuery, verify func(reply []byte, header *types.Header) error) error {
+func (x *blockFetcher) fetchVerified(q *heightQuery, verify func(reply []byte, header *types.Header) error) error {
 	header, err := x.source.ReadHeader(q.height)
 	if err != nil {
 		return x.explainFailure(q.height, err)
@@ -72,7 +78,7 @@ func (x *Index) fetchVerified(q *heightQuery, verify func(reply []byte, header *
 }
 
 // ReadBlock returns the finalized block at height, from the store, the own archive or an archive node.
-func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
+func (x *blockFetcher) ReadBlock(height uint64) (*types.Block, error) {
 	// The same request often reads the batches of the last block next.
 	block := x.remote.lastBlock.Load()
 	if block != nil && block.Header.Height == height {
@@ -92,7 +98,7 @@ func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
 	return block, nil
 }
 
-func (x *Index) fetchRemoteBatch(height uint64, batchIndex int) ([]byte, error) {
+func (x *blockFetcher) fetchRemoteBatch(height uint64, batchIndex int) ([]byte, error) {
 	block, err := x.ReadBlock(height)
 	if err != nil {
 		return nil, err
@@ -100,7 +106,7 @@ func (x *Index) fetchRemoteBatch(height uint64, batchIndex int) ([]byte, error) 
 	return block.Batches[batchIndex], nil
 }
 
-func (x *Index) fetchRemoteBatchHashes(height uint64) (hashes []types.Hash, _ error) {
+func (x *blockFetcher) fetchRemoteBatchHashes(height uint64) (hashes []types.Hash, _ error) {
 	block, err := x.ReadBlock(height)
 	if err != nil {
 		return nil, err
@@ -111,13 +117,13 @@ func (x *Index) fetchRemoteBatchHashes(height uint64) (hashes []types.Hash, _ er
 	return hashes, nil
 }
 
-func (x *Index) fetchRemoteSummary(height uint64) (summary Summary, _ error) {
+func (x *blockFetcher) fetchRemoteSummary(height uint64) (summary Summary, _ error) {
 	err := x.fetchAgreed(&heightQuery{querySummary, height}, &summary)
 	return summary, err
 }
 
 // fetchRemoteExcerpt returns nil if the excerpt needs more of the block than its results.
-func (x *Index) fetchRemoteExcerpt(height uint64, entryIndexes []uint32) (excerpt *types.BlockExcerpt, _ error) {
+func (x *blockFetcher) fetchRemoteExcerpt(height uint64, entryIndexes []uint32) (excerpt *types.BlockExcerpt, _ error) {
 	err := x.fetchVerified(&heightQuery{queryResults, height}, func(reply []byte, header *types.Header) error {
 		results := new(types.Results)
 		candidate := &types.BlockExcerpt{Results: results}

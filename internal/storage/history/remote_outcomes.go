@@ -123,7 +123,7 @@ func (p *itemProof) verifyOutcome(position Position, finality *types.FinalityPro
 // outcomeFetcher reads the outcomes of one request that are in pruned blocks from the archive nodes.
 // A nil fetcher has none.
 type outcomeFetcher struct {
-	index *Index
+	index *blockFetcher
 	ctx   context.Context
 	// positions ascend.
 	positions []Position
@@ -131,7 +131,7 @@ type outcomeFetcher struct {
 	finalities map[uint64]*types.FinalityProof
 }
 
-func (x *Index) newOutcomeFetcher(ctx context.Context, positions []Position) *outcomeFetcher {
+func (x *blockFetcher) newOutcomeFetcher(ctx context.Context, positions []Position) *outcomeFetcher {
 	heights := x.getRemoteHeights()
 	if heights.IsEmpty() {
 		return nil
@@ -142,7 +142,7 @@ func (x *Index) newOutcomeFetcher(ctx context.Context, positions []Position) *ou
 }
 
 // newCandidateFetcher is newOutcomeFetcher for the positions of candidates.
-func (x *Index) newCandidateFetcher(ctx context.Context, candidates []candidate) *outcomeFetcher {
+func (x *blockFetcher) newCandidateFetcher(ctx context.Context, candidates []candidate) *outcomeFetcher {
 	if len(candidates) == 0 {
 		return nil
 	}

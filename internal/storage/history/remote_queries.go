@@ -78,7 +78,7 @@ func (x *Index) AnswerQuery(encoded []byte) ([]byte, error) {
 }
 
 // fetchAgreed decodes into reply the answer to q that a majority of the archive nodes gives.
-func (x *Index) fetchAgreed(q query, reply codec.Value) error {
+func (x *environment) fetchAgreed(q query, reply codec.Value) error {
 	encoded, err := x.options.Network.FetchAgreed(x.lifetime, encodeQuery(q))
 	if err == nil {
 		err = codec.Decode(encoded, reply)

@@ -9,13 +9,13 @@ import (
 )
 
 // isPrunedFamily reports whether the runs of a family are dropped with their blocks.
-func (x *Index) isPrunedFamily(kind family) bool {
+func (x *environment) isPrunedFamily(kind family) bool {
 	return kind == familySegments || ((kind == familyIDLists || kind == familyIDs) && !x.keepsAllIDs())
 }
 
 // dropPrunedRuns drops the segments of pruned blocks, and those of their ID runs that
 // the own member's runs replace, with the archive or the archive nodes.
-func (x *Index) dropPrunedRuns() {
+func (x *catalog) dropPrunedRuns() {
 	prunedHeight, hasObsoleteRun := x.source.PrunedHeight(), false
 	visitObsolete := func(visit func(family, *run)) {
 		for kind := range familyCount {
@@ -40,12 +40,12 @@ func (x *Index) dropPrunedRuns() {
 
 // isArchived reports whether the own member's ID runs have heights, and the archive or the archive
 // nodes all other IDs. It requires mutex.
-func (x *Index) isArchived(heights interval.Range) bool {
+func (x *catalog) isArchived(heights interval.Range) bool {
 	return x.archived.Add(x.getRole().Archived).Covers(heights) && x.manifest.memberIDHeights.Covers(heights)
 }
 
 // getLastGroupEnd returns the last height of the last group that ends at or before height, or 0.
-func (x *Index) getLastGroupEnd(height uint64) uint64 {
+func (x *environment) getLastGroupEnd(height uint64) uint64 {
 	return alignHeights(height+1, x.source.GroupSize()).First - 1
 }
 
@@ -116,14 +116,14 @@ func (a *archiver) moveGroup(group interval.Range, awaitsBackfill bool) (isSecur
 
 // isBackfillShort reports whether backfill has at most one group left. Pruning does not wait
 // for a longer one, which would fill the disk with bodies that are older than the retention.
-func (x *Index) isBackfillShort() bool {
+func (x *environment) isBackfillShort() bool {
 	missing, _ := x.source.ListMissing()
 	return interval.Set(missing).Count() <= x.source.GroupSize()
 }
 
 // hasFlushedIDs reports whether the ID runs cover group, or at least its stored blocks
 // unless requiresAll is set. If not, it starts the flush.
-func (x *Index) hasFlushedIDs(group interval.Range, requiresAll bool) bool {
+func (x *indexer) hasFlushedIDs(group interval.Range, requiresAll bool) bool {
 	x.mutex.Lock()
 	gaps := x.manifest.idHeights.ListGaps(group)
 	for _, m := range x.memtables {
@@ -142,7 +142,7 @@ func (x *Index) hasFlushedIDs(group interval.Range, requiresAll bool) bool {
 	return true
 }
 
-func (x *Index) isStored(height uint64) bool {
+func (x *environment) isStored(height uint64) bool {
 	_, err := x.source.ReadBlock(height)
 	return !isAbsent(err)
 }

@@ -52,16 +52,16 @@ type run struct {
 	// hashedIDs is the content of an ID run: hashed IDs with packed item positions.
 	hashedIDs table.Hashed
 	level     idLevel
-	// firstKey is the lowest key that no merge has moved to another run. Index.mutex guards it.
+	// firstKey is the lowest key that no merge has moved to another run. catalog.mutex guards it.
 	firstKey uint64
 
 	// file is nil for an archived run.
 	file *table.File
 	// filter is set for levelResident. Each other ID run with a key's prefix costs a lookup one read.
 	filter table.ResidentFilter
-	// Index.mutex guards the flags. isSuspect means that a read of the blob met damage.
+	// catalog.mutex guards the flags. isSuspect means that a read of the blob met damage.
 	isMerging, isSuspect bool
-	// mediaError is the last media error of a run that the node cannot rebuild. Index.mutex guards it.
+	// mediaError is the last media error of a run that the node cannot rebuild. catalog.mutex guards it.
 	mediaError *table.ReadError
 }
 
@@ -106,11 +106,14 @@ func listHeights(runs []*run) (heights interval.Set) {
 	return heights
 }
 
+// runFiles creates, opens and removes the files of runs.
+type runFiles struct{ *environment }
+
 func formatTableName(fileID uint64) string { return fmt.Sprintf("%016x%s", fileID, tableSuffix) }
 
-func (x *Index) joinPath(name string) string { return x.fs.PathJoin(x.directory, name) }
+func (x *runFiles) joinPath(name string) string { return x.fs.PathJoin(x.directory, name) }
 
-func (x *Index) openFile(r *run, isSequential bool) (*table.File, error) {
+func (x *runFiles) openFile(r *run, isSequential bool) (*table.File, error) {
 	options := table.FileOptions{FS: x.fs, Path: x.joinPath(formatTableName(r.fileID)), FileID: r.fileID, IsSequential: isSequential}
 	if r.hasParity {
 		options.PageCount = r.pageCount
@@ -122,7 +125,7 @@ func (x *Index) openFile(r *run, isSequential bool) (*table.File, error) {
 }
 
 // openRun sets the file and the filter of a local run.
-func (x *Index) openRun(r *run) error {
+func (x *runFiles) openRun(r *run) error {
 	file, err := x.openFile(r, false)
 	if err != nil {
 		return err
@@ -138,7 +141,7 @@ func (x *Index) openRun(r *run) error {
 }
 
 // newReader returns a reader of r for one goroutine. ctx applies to an archived run.
-func (x *Index) newReader(ctx context.Context, r *run) table.Reader {
+func (x *runFiles) newReader(ctx context.Context, r *run) table.Reader {
 	if r.file != nil {
 		return r.file.Reader
 	}
@@ -150,7 +153,7 @@ type contentWriter func(*table.Writer, *run) error
 
 // writeRun creates and opens a local run. File IDs are random, so that a file
 // restored from a backup cannot pass for another one.
-func (x *Index) writeRun(heights interval.Range, yield func() error, write contentWriter) (_ *run, err error) {
+func (x *runFiles) writeRun(heights interval.Range, yield func() error, write contentWriter) (_ *run, err error) {
 	if err := yield(); err != nil {
 		return nil, err
 	}
@@ -166,7 +169,7 @@ func (x *Index) writeRun(heights interval.Range, yield func() error, write conte
 }
 
 // uploadRun is writeRun for an archived run.
-func (x *Index) uploadRun(heights interval.Range, yield func() error, write contentWriter) (_ *run, err error) {
+func (x *runFiles) uploadRun(heights interval.Range, yield func() error, write contentWriter) (_ *run, err error) {
 	r, blob := &run{heights: heights}, x.getMergeArchive().NewBlobWriter(x.lifetime)
 	writer := table.NewWriter(blob, 0, yield)
 	if err = write(writer, r); err == nil {
@@ -179,7 +182,7 @@ func (x *Index) uploadRun(heights interval.Range, yield func() error, write cont
 }
 
 // removeUnlisted closes and removes runs that the manifest never listed.
-func (x *Index) removeUnlisted(runs ...*run) {
+func (x *runFiles) removeUnlisted(runs ...*run) {
 	releaseRuns(runs...)
 	for _, unlisted := range runs {
 		x.removeFile(formatTableName(unlisted.fileID))
@@ -187,7 +190,7 @@ func (x *Index) removeUnlisted(runs ...*run) {
 }
 
 // removeFile leaves a file that it cannot remove to the next Open.
-func (x *Index) removeFile(name string) {
+func (x *runFiles) removeFile(name string) {
 	if err := x.fs.Remove(x.joinPath(name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		x.options.Logger.Warn("cannot remove an obsolete history index file", "error", err)
 	}

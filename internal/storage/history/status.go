@@ -64,7 +64,7 @@ func (x *Index) GetStatus() Status {
 }
 
 // getArchiveStatus does not count a block that still waits on the disk for its first upload as a gap.
-func (x *Index) getArchiveStatus() (_ *ArchiveStatus, hasGap bool) {
+func (x *ownArchive) getArchiveStatus() (_ *ArchiveStatus, hasGap bool) {
 	lastHeight := max(x.selectArchiveHeights().Last, x.source.ComputePrunableHeight(x.options.Retention))
 	damaged, pruned := x.damaged.list(), interval.New(1, x.source.PrunedHeight())
 	x.mutex.RLock()
@@ -78,7 +78,7 @@ func (x *Index) getArchiveStatus() (_ *ArchiveStatus, hasGap bool) {
 	return status, len(damaged) > 0 || !x.archived.Covers(pruned)
 }
 
-func (x *Index) getArchiveFailure() (failure error) {
+func (x *scheduler) getArchiveFailure() (failure error) {
 	for _, background := range x.tasks {
 		if background.archiveFailure != nil {
 			failure = cmp.Or(failure, background.archiveFailure.get())

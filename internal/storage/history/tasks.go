@@ -32,6 +32,12 @@ type task struct {
 	archiveFailure *lastFailure
 }
 
+// scheduler has the background tasks.
+type scheduler struct {
+	*environment
+	tasks []task
+}
+
 // lastFailure holds the result of the last attempt. It is safe for concurrent use.
 type lastFailure struct{ result atomic.Pointer[error] }
 
@@ -49,7 +55,7 @@ func (x *Index) listTasks() (tasks []task) {
 	}
 	hasArchive := x.options.Archive != nil
 	addTask("cannot write the history index", false, x.advanceIndex)
-	mergeFiles := x.newMerger(familyIDs, familySegments, familyMemberIDs, familyMemberEntries, familyIDLists)
+	mergeFiles := x.newMergeStep(familyIDs, familySegments, familyMemberIDs, familyMemberEntries, familyIDLists)
 	addTask("cannot merge history index files", false, mergeFiles)
 	if x.options.Retention > 0 {
 		pruneNextGroup := (&archiver{Index: x}).pruneNextGroup
@@ -61,14 +67,14 @@ func (x *Index) listTasks() (tasks []task) {
 	if hasArchive {
 		addTask("cannot scrub the archive", true, newScrubber(x).runStep)
 		addTask("cannot complete the archive", true, (&archiver{Index: x}).completeArchive)
-		addTask("cannot merge the archive's index", true, x.newMerger(familyArchived))
+		addTask("cannot merge the archive's index", true, x.newMergeStep(familyArchived))
 		addTask("cannot check the archive's index", true, x.checkSuspectSegments)
 	}
 	x.addNetworkTasks(addTask)
 	return tasks
 }
 
-func (x *Index) wakeTasks() {
+func (x *scheduler) wakeTasks() {
 	for _, background := range x.tasks {
 		select {
 		case background.signal <- struct{}{}:
@@ -101,7 +107,7 @@ func (x *Index) runTask(background task) {
 	}
 }
 
-func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
+func (x *scheduler) runLoggedStep(background task) (hasProgress bool, err error) {
 	if hasProgress, err = background.runStep(); err != nil && x.lifetime.Err() == nil && !errors.Is(err, errNoSource) {
 		x.options.Logger.Error(background.failureMessage, "error", err)
 	}
@@ -113,7 +119,7 @@ func (x *Index) runLoggedStep(background task) (hasProgress bool, err error) {
 
 // RunTasks runs one step of each background task of an index with Options.Random,
 // and reports whether any made progress.
-func (x *Index) RunTasks() (hasProgress bool) {
+func (x *scheduler) RunTasks() (hasProgress bool) {
 	for _, background := range x.tasks {
 		hasAdvanced, _ := x.runLoggedStep(background)
 		hasProgress = hasProgress || hasAdvanced
@@ -122,7 +128,7 @@ func (x *Index) RunTasks() (hasProgress bool) {
 }
 
 // yield pauses background work as Options.Yield requires, and fails after Close.
-func (x *Index) yield() error {
+func (x *environment) yield() error {
 	if x.options.Yield != nil && x.lifetime.Err() == nil {
 		x.options.Yield()
 	}
@@ -133,7 +139,7 @@ func (x *Index) yield() error {
 func skipYield() error { return nil }
 
 // newPacedYield returns a yield function that limits a task's share of one core.
-func (x *Index) newPacedYield() func() error {
+func (x *environment) newPacedYield() func() error {
 	burstStart := time.Now()
 	return func() error {
 		if x.options.Random == nil && time.Since(burstStart) >= mergeBurstDuration {

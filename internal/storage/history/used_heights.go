@@ -8,14 +8,14 @@ import (
 )
 
 // HasIDsBelow implements ledger.IDHistory.
-func (x *Index) HasIDsBelow(height uint64) bool {
+func (x *idSearcher) HasIDsBelow(height uint64) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.findCoveredHeight("")+1 >= height
 }
 
 // FindUsedHeights implements ledger.IDHistory. Like FindKeptIDs, it reads no block.
-func (x *Index) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
+func (x *idSearcher) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 	heights, coveredHeight, err := x.findUsedHeights(idQuery{ids: ids, usesStoredFilters: true})
 	for index := range heights {
 		heights[index] = min(heights[index], coveredHeight+1)
@@ -29,11 +29,11 @@ func (x *Index) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 //
 // It reads no block and no archive, so that old IDs cost no more than new ones. A collision of 64-bit
 // keys therefore counts as a use, on this node only: the keys are private.
-func (x *Index) FindKeptIDs(member string, ids []types.IDDigest) (usedHeights []uint64, coveredHeight uint64, _ error) {
+func (x *idSearcher) FindKeptIDs(member string, ids []types.IDDigest) (usedHeights []uint64, coveredHeight uint64, _ error) {
 	return x.findUsedHeights(idQuery{ids: ids, member: member})
 }
 
-func (x *Index) findUsedHeights(query idQuery) (usedHeights []uint64, coveredHeight uint64, _ error) {
+func (x *idSearcher) findUsedHeights(query idQuery) (usedHeights []uint64, coveredHeight uint64, _ error) {
 	matches, err := x.searchDisk(query)
 	if err != nil {
 		return nil, 0, err
