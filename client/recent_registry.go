@@ -14,7 +14,9 @@ const maxRegistryAgeSlots = 2
 
 // ReadRecentRegistry is ReadRegistry without the wait for a new block, if the node's latest block is at most two
 // slots old by the local clock, and has changed no key. A dishonest node can thus hide a change for three slots.
-func (c *Client) ReadRecentRegistry(ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error) error {
+func (c *Client) ReadRecentRegistry(
+	ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error,
+) error {
 	isRecent := false
 	err := c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
 		age, slot := time.Since(c.config.Genesis.SlotEnd(header.Slot)), c.config.Genesis.SlotDuration()

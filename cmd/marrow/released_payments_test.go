@@ -16,7 +16,8 @@ import (
 // releasedFilesDirectory has payment files, and the transfers that each release has signed for them.
 const releasedFilesDirectory = repositoryDirectory + "/internal/cli/testdata/releases"
 
-var updatesReleasedTransfers = flag.Bool("update-released-transfers", false, "record the transfers of the releases in MARROW_RELEASES")
+var updatesReleasedTransfers = flag.Bool("update-released-transfers", false,
+	"record the transfers of the releases in MARROW_RELEASES")
 
 // upgradingNetwork is a network of one validator that an earlier release has started.
 type upgradingNetwork struct {
@@ -30,10 +31,13 @@ func startUpgradingNetwork(t *testing.T, commit string) *upgradingNetwork {
 	if os.Getenv("MARROW_RELEASES") == "" {
 		t.Skip("MARROW_RELEASES is not set")
 	}
-	n := &upgradingNetwork{workspace: newWorkspace(t), commit: commit, program: filepath.Join(os.Getenv("MARROW_RELEASES"), commit, "marrow")}
+	n := &upgradingNetwork{workspace: newWorkspace(t), commit: commit,
+		program: filepath.Join(os.Getenv("MARROW_RELEASES"), commit, "marrow")}
 	basePort := n.findBasePort(2)
-	n.runRelease(0, fmt.Sprint("devnet --init-only --dir network --validators 1 --slot ", testSlot, " --base-port ", basePort))
-	n.environment = []string{"MARROW_GENESIS=network/genesis.json", fmt.Sprint("MARROW_NODE=http://127.0.0.1:", basePort)}
+	n.runRelease(0,
+		fmt.Sprint("devnet --init-only --dir network --validators 1 --slot ", testSlot, " --base-port ", basePort))
+	n.environment = []string{"MARROW_GENESIS=network/genesis.json",
+		fmt.Sprint("MARROW_NODE=http://127.0.0.1:", basePort)}
 	n.startNode(n.program)
 	entries, err := os.ReadDir(releasedFilesDirectory)
 	n.requireNoError(err)
@@ -51,12 +55,14 @@ func (n *upgradingNetwork) runRelease(expectedCode int, commandLine string) comm
 }
 
 func (n *upgradingNetwork) startNode(program string) {
-	node, err := process.Start(n.resolvePath(fmt.Sprint("node-", time.Now().UnixNano(), ".log")), nil, program, "node", "--home", n.resolvePath("network/nodes/0"))
+	node, err := process.Start(n.resolvePath(fmt.Sprint("node-", time.Now().UnixNano(), ".log")), nil, program, "node",
+		"--home", n.resolvePath("network/nodes/0"))
 	n.requireNoError(err)
 	n.Cleanup(func() { process.StopAll([]*process.Process{node}) })
 	n.node = node
 	n.waitUntil("the node settles a transfer", func() bool {
-		return n.newCommand(program, strings.Fields("transfer --to member0 --amount 1 --timeout 2s --key network/members/member0.key")...).Run() == nil
+		return n.newCommand(program, strings.Fields(
+			"transfer --to member0 --amount 1 --timeout 2s --key network/members/member0.key")...).Run() == nil
 	})
 }
 
@@ -91,8 +97,10 @@ func (n *upgradingNetwork) listTransfers() (transfers []jsonObject) {
 
 func TestNoFileOfAnEarlierReleaseIsPaidAgain(t *testing.T) {
 	tables := []string{"ordinary.csv", "unstable.csv"}
-	allFiles := append(strings.Fields("pain.xml pain-structured.xml pain-InstrId.xml pacs.xml pacs-UETR.xml pacs-TxId.xml"), tables...)
-	for commit, names := range map[string][]string{"c1218f3": tables, "469af79": allFiles, "3c61a0d": allFiles, "5a69bec9": allFiles} {
+	allFiles := append(strings.Fields(
+		"pain.xml pain-structured.xml pain-InstrId.xml pacs.xml pacs-UETR.xml pacs-TxId.xml"), tables...)
+	for commit, names := range map[string][]string{"c1218f3": tables, "469af79": allFiles, "3c61a0d": allFiles,
+		"5a69bec9": allFiles} {
 		t.Run(commit, func(t *testing.T) {
 			n := startUpgradingNetwork(t, commit)
 			for _, name := range names {
@@ -106,19 +114,22 @@ func TestNoFileOfAnEarlierReleaseIsPaidAgain(t *testing.T) {
 				if filepath.Ext(name) == ".csv" || commit == "5a69bec9" {
 					n.requireSubstrings(n.runMarrow(0, n.formatPayCommand(name, false)).stderr, "Sending 0")
 				} else {
-					n.requireSubstrings(n.runMarrow(1, n.formatPayCommand(name, false)).stderr, "Sending 0", "which was settled at height")
+					n.requireSubstrings(n.runMarrow(1, n.formatPayCommand(name, false)).stderr, "Sending 0",
+						"which was settled at height")
 				}
 			}
 			// The earlier program cannot pay any more, so that lookups find all its payments.
 			n.writeFile("new.csv", "id,to,amount\n000777,member1,1.00\n")
-			if n.newCommand(n.program, strings.Fields(n.formatPayCommand("new.csv", true)+" --timeout 2s")...).Run() == nil {
+			if n.newCommand(n.program,
+				strings.Fields(n.formatPayCommand("new.csv", true)+" --timeout 2s")...).Run() == nil {
 				t.Error("the earlier program has paid a row after the upgrade")
 			}
 			n.requireEqual("the transfers after the repeats", n.listTransfers(), paid)
 			if *updatesReleasedTransfers {
 				content, err := json.MarshalIndent(paid, "", " ")
 				n.requireNoError(err)
-				n.requireNoError(os.WriteFile(filepath.Join(releasedFilesDirectory, commit+".json"), append(content, '\n'), 0o600))
+				n.requireNoError(os.WriteFile(filepath.Join(releasedFilesDirectory, commit+".json"),
+					append(content, '\n'), 0o600))
 			}
 		})
 	}

@@ -18,8 +18,12 @@ func createLink(t *testing.T, target string) string {
 
 func TestOutputIsWrittenAtAnyWritablePath(t *testing.T) {
 	for name, createPath := range map[string]func(t *testing.T, directory string) string{
-		"longest name":  func(_ *testing.T, directory string) string { return filepath.Join(directory, strings.Repeat("n", 255)) },
-		"dangling link": func(t *testing.T, directory string) string { return createLink(t, filepath.Join(directory, "target")) },
+		"longest name": func(_ *testing.T, directory string) string {
+			return filepath.Join(directory, strings.Repeat("n", 255))
+		},
+		"dangling link": func(t *testing.T, directory string) string {
+			return createLink(t, filepath.Join(directory, "target"))
+		},
 		"file in a read-only directory": func(t *testing.T, directory string) string {
 			path := filepath.Join(directory, "output")
 			testnet.Must(0, os.WriteFile(path, nil, 0o600))
@@ -36,8 +40,10 @@ func TestOutputIsWrittenAtAnyWritablePath(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			for commandLine, expected := range map[string]string{
-				"pay " + f.writeFile(formatRow("inv-1", "")) + flags + " --results ":                                      "settled,",
-				"transfer --id fee --to member-1 --amount 1 --key " + f.writeKey(f.network.MemberKeys[0]) + " --receipt ": `"settled"`,
+				"pay " + f.writeFile(formatRow("inv-1", "")) + flags +
+					" --results ": "settled,",
+				"transfer --id fee --to member-1 --amount 1 --key " + f.writeKey(f.network.MemberKeys[0]) +
+					" --receipt ": `"settled"`,
 			} {
 				path := createPath(t, t.TempDir())
 				for range 2 {
@@ -56,10 +62,13 @@ func TestUnwritableOutputSendsNothing(t *testing.T) {
 	directory, keyPath := t.TempDir(), f.writeKey(f.network.MemberKeys[0])
 	absentPath := filepath.Join(directory, "absent", "output")
 	for _, path := range []string{
-		directory, absentPath, createLink(t, absentPath), createLink(t, "link"), filepath.Join(directory, strings.Repeat("n", 256)), keyPath,
+		directory, absentPath, createLink(t, absentPath), createLink(t, "link"),
+		filepath.Join(directory, strings.Repeat("n", 256)), keyPath,
 	} {
-		f.requireOutput(ExitUsage, "pay "+f.writeFile(formatRow("inv-1", ""))+flags+" --results "+path, "pass another path with --results")
-		f.requireOutput(ExitUsage, "transfer --to member-1 --amount 1 --key "+keyPath+" --receipt "+path, "pass another path with --receipt")
+		f.requireOutput(ExitUsage, "pay "+f.writeFile(formatRow("inv-1", ""))+flags+" --results "+path,
+			"pass another path with --results")
+		f.requireOutput(ExitUsage, "transfer --to member-1 --amount 1 --key "+keyPath+" --receipt "+path,
+			"pass another path with --receipt")
 	}
 	f.requirePaidAmount(0)
 }

@@ -37,7 +37,8 @@ its own status, and the others are paid.`
 	flags.addFlags(command)
 	command.Flags().StringVar(&flags.resultsPath, "results", "",
 		"`FILE` for each row's outcome: CSV, or pain.002 or pacs.002 for a message (default FILE.results.csv or .xml)")
-	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "validate, check the balances, list the rows that would be sent, and send nothing")
+	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false,
+		"validate, check the balances, list the rows that would be sent, and send nothing")
 	return command
 }
 
@@ -68,7 +69,9 @@ func (a *app) payFile(ctx context.Context, flags *payFlags) error {
 }
 
 // preparePayments makes every check that precedes sending, and encrypts the details.
-func (a *app) preparePayments(ctx context.Context, c *connection, flags *payFlags, key *types.PrivateKey) (*paymentRun, error) {
+func (a *app) preparePayments(
+	ctx context.Context, c *connection, flags *payFlags, key *types.PrivateKey,
+) (*paymentRun, error) {
 	member, members, err := c.identifyMember(ctx, key.PublicKey())
 	if err != nil {
 		return nil, markRemovedKey(err)

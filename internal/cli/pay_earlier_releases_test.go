@@ -21,11 +21,13 @@ import (
 // have signed its transfers for its files, in the test TestNoFileOfAnEarlierReleaseIsPaidAgain of cmd/marrow.
 var releasedFilesDirectory = testnet.Must(filepath.Abs("testdata/releases"))
 
-var releasedMessages = strings.Fields("pain.xml pain-structured.xml pain-InstrId.xml pacs.xml pacs-UETR.xml pacs-TxId.xml")
+var releasedMessages = strings.Fields(
+	"pain.xml pain-structured.xml pain-InstrId.xml pacs.xml pacs-UETR.xml pacs-TxId.xml")
 
 func readReleasedFile(name string, replacements ...string) []byte {
 	content := testnet.Must(os.ReadFile(filepath.Join(releasedFilesDirectory, name)))
-	return []byte(strings.NewReplacer(append(replacements, "PAYER", "member-0", "PAYEE", "member-1")...).Replace(string(content)))
+	return []byte(strings.NewReplacer(append(replacements, "PAYER", "member-0", "PAYEE",
+		"member-1")...).Replace(string(content)))
 }
 
 func readReleasedTransfers(commit string) (transfers []types.Transfer) {
@@ -40,13 +42,16 @@ func readReleasedTransfers(commit string) (transfers []types.Transfer) {
 }
 
 // newVersion4Fixture settles transfers at start, and returns the flags of "marrow pay".
-func newVersion4Fixture(t *testing.T, start time.Time, transfers ...types.Transfer) (f *reportingFixture, flags string) {
+func newVersion4Fixture(
+	t *testing.T, start time.Time, transfers ...types.Transfer,
+) (f *reportingFixture, flags string) {
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
 		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Version, genesis.Time = "EUR", 4, start.Truncate(time.Second).UTC()
 	})
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
-	return f, " --key " + f.writeKey(f.network.MemberKeys[0]) + " --directory " + f.writeFile(readReleasedFile("directory.csv"))
+	return f, " --key " + f.writeKey(f.network.MemberKeys[0]) + " --directory " +
+		f.writeFile(readReleasedFile("directory.csv"))
 }
 
 // activateVersion5 starts version 5 now, and then finalizes a block that is later than the clock.
@@ -66,7 +71,8 @@ func (f *reportingFixture) activateVersion5() {
 
 func addCreationTime(message []byte, creationTime time.Time) []byte {
 	message = regexp.MustCompile(`<CreDtTm>.*</CreDtTm>`).ReplaceAll(message, nil)
-	return []byte(strings.Replace(string(message), "<NbOfTxs>", "<CreDtTm>"+formatTime(creationTime)+"</CreDtTm><NbOfTxs>", 1))
+	return []byte(strings.Replace(string(message), "<NbOfTxs>",
+		"<CreDtTm>"+formatTime(creationTime)+"</CreDtTm><NbOfTxs>", 1))
 }
 
 func TestNoReleasedFileIsPaidAgain(t *testing.T) {
@@ -78,10 +84,12 @@ func TestNoReleasedFileIsPaidAgain(t *testing.T) {
 			f.activateVersion5()
 			paidAmount := f.network.GetPaidAmount()
 			for _, name := range []string{"ordinary.csv", "unstable.csv"} {
-				f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(readReleasedFile(name))+flags, `"unknown_count": 0`)
+				f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(readReleasedFile(name))+flags,
+					`"unknown_count": 0`)
 			}
 			// These are the IDs of unstable.csv after a spreadsheet has saved it.
-			savedRows := []string{"123,member-1,3", "46388,member-1,4", "CHF 100.00,member-1,5", "M?ller-1,member-1,6", "2027.1,member-1,7", "270,member-1,8"}
+			savedRows := []string{"123,member-1,3", "46388,member-1,4", "CHF 100.00,member-1,5", "M?ller-1,member-1,6",
+				"2027.1,member-1,7", "270,member-1,8"}
 			for _, row := range savedRows {
 				f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n"+row+"\n"))+flags, "spreadsheet")
 			}
@@ -109,7 +117,8 @@ func (f *reportingFixture) checkReleasedMessage(message []byte, flags string, ha
 	}
 	f.requireStatuses(message, flags, expected)
 	export := addCreationTime(message, time.Now())
-	if report := f.requireStatuses(export, flags, refused); strings.Count(report, "may be the payment") != paymentCount {
+	if report := f.requireStatuses(export, flags, refused); strings.Count(report,
+		"may be the payment") != paymentCount {
 		f.Errorf("the report does not name each earlier transfer:\n%s", report)
 	}
 	apitest.AssertEqual(f, "success of tx submit", f.sendMessage(message, flags, true) == nil, hasFingerprints)
@@ -124,13 +133,15 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 		payment                testPayment
 		expectedCause          string
 	}{
-		"created before it":            {2 * day, 3 * day, testPayment{endToEndID: "FEE", uetrNumber: 1}, "predates the upgrade"},
+		"created before it": {2 * day, 3 * day, testPayment{endToEndID: "FEE", uetrNumber: 1},
+			"predates the upgrade"},
 		"export of an earlier payment": {2 * day, 0, testPayment{uetrNumber: 1, ageDays: 4}, "predates the upgrade"},
 		"recent payment of the amount": {2 * day, 0, testPayment{endToEndID: "RENT", uetrNumber: 1}, `sent as "RENT"`},
 		"earlier date, new EndToEndId": {2 * day, 0, testPayment{endToEndID: "FEE", uetrNumber: 1, ageDays: 4}, ""},
-		"another amount":               {2 * day, 0, testPayment{endToEndID: "RENT", uetrNumber: 1, amount: "9.00"}, ""},
-		"new payment":                  {2 * day, 0, testPayment{uetrNumber: 1}, ""},
-		"next month":                   {30 * day, 0, testPayment{endToEndID: "RENT", uetrNumber: 1}, ""},
+		"another amount": {2 * day, 0, testPayment{endToEndID: "RENT", uetrNumber: 1, amount: "9.00"},
+			""},
+		"new payment": {2 * day, 0, testPayment{uetrNumber: 1}, ""},
+		"next month":  {30 * day, 0, testPayment{endToEndID: "RENT", uetrNumber: 1}, ""},
 	} {
 		for _, isOffline := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", offline ", isOffline), func(t *testing.T) {
@@ -139,11 +150,13 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 				f.activateVersion5()
 				message := addCreationTime(test.payment.formatPacs008(), time.Now().Add(-test.messageAge))
 				if err := f.sendMessage(message, flags, isOffline); test.expectedCause != "" {
-					if err == nil || getExitCode(err) != ExitFailure || !strings.Contains(err.Error(), test.expectedCause) {
+					if err == nil || getExitCode(err) != ExitFailure ||
+						!strings.Contains(err.Error(), test.expectedCause) {
 						t.Fatalf("error is %v, expected a refusal with %q", err, test.expectedCause)
 					}
 					f.requirePaidAmount(900_00)
-					testnet.Must(0, f.sendMessage(message, flags+" --confirm-new "+f.writeFile([]byte(uetr)), isOffline))
+					testnet.Must(0,
+						f.sendMessage(message, flags+" --confirm-new "+f.writeFile([]byte(uetr)), isOffline))
 				}
 				f.requireOutput(ExitSuccess, "receipt member-0 "+uetr, "settled")
 				apitest.AssertEqual(t, "error of the repeat", f.sendMessage(message, flags, isOffline), nil)
@@ -153,11 +166,13 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 }
 
 func TestIntegerIsRefusedOnlyAfterAPaidFormWithItsPayeeAndAmount(t *testing.T) {
-	f, flags := newVersion4Fixture(t, time.Now(), apitest.NewTransfer("000123", 900_00), apitest.NewTransfer("124.0", 5_00))
+	f, flags := newVersion4Fixture(t, time.Now(), apitest.NewTransfer("000123", 900_00),
+		apitest.NewTransfer("124.0", 5_00))
 	f.activateVersion5()
 	f.requireOutput(ExitFailure, "submit "+f.signFile(f.writeFile(formatRow("123", "")), flags), `"000123"`)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("124", ""))+flags)
-	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("123", ""))+flags+" --confirm-new "+f.writeFile([]byte("123\n")))
+	f.runCommand(ExitSuccess,
+		"pay "+f.writeFile(formatRow("123", ""))+flags+" --confirm-new "+f.writeFile([]byte("123\n")))
 	f.requirePaidAmount(3*900_00 + 5_00)
 }
 
@@ -174,11 +189,13 @@ func TestLookupThatPrecedesTheUpgradePaysNothing(t *testing.T) {
 		testnet.Must(0, json.NewDecoder(r.Body).Decode(&query))
 		for _, id := range query.IDs {
 			response.Lookups = append(response.Lookups,
-				client.Lookup{AtBlock: client.AtBlock{BlockTime: f.network.Genesis.Time}, ID: id, Status: types.StatusUnknown})
+				client.Lookup{AtBlock: client.AtBlock{BlockTime: f.network.Genesis.Time}, ID: id,
+					Status: types.StatusUnknown})
 		}
 		testnet.Must(0, json.NewEncoder(w).Encode(response))
 	})
-	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(formatRow("123", ""))+flags, "expected a block time of at least")
+	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(formatRow("123", ""))+flags,
+		"expected a block time of at least")
 	f.requirePaidAmount(900_00)
 }
 
@@ -192,6 +209,7 @@ func TestNetworkOfVersion4PaysTablesButNoMessages(t *testing.T) {
 	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n123,member-1,3\n"))+flags, `"000123"`)
 	f.requireStatuses(readReleasedFile("pain-structured.xml"), flags, "ACSC")
 	unpaid := readReleasedFile("pain-structured.xml", "pain-3", "pain-4")
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(unpaid)+flags+" --confirm-new "+f.writeFile([]byte("pain-4")), "previous release")
+	f.requireOutput(ExitFailure, "pay "+f.writeFile(unpaid)+flags+" --confirm-new "+f.writeFile([]byte("pain-4")),
+		"previous release")
 	f.requirePaidAmount(paidAmount + 2*900_00)
 }

@@ -51,10 +51,11 @@ func (f *reportingFixture) requirePaidAmount(expected uint64) {
 }
 
 func newFixtureStartingAt(t *testing.T, start time.Time) *reportingFixture {
-	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
-		makeGenesisUnique(genesis)
-		genesis.Currency, genesis.Time = "EUR", start.Truncate(time.Second).UTC()
-	}})
+	network := apitest.NewNetwork(t,
+		testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
+			makeGenesisUnique(genesis)
+			genesis.Currency, genesis.Time = "EUR", start.Truncate(time.Second).UTC()
+		}})
 	return &reportingFixture{t, network, network.AddNode(apitest.Options{})}
 }
 
@@ -107,7 +108,8 @@ func formatPacs008(messageID string, payments ...testPayment) []byte {
 		<IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt><IntrBkSttlmDt>%s</IntrBkSttlmDt>
 		<DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>
 		<CdtrAgt><FinInstnId><BICFI>BBBBDEFF</BICFI></FinInstnId></CdtrAgt><CdtrAcct>%s</CdtrAcct>%s</CdtTrfTxInf>`,
-			p.formatReferences(), cmp.Or(p.amount, "900.00"), p.formatDate(), cmp.Or(p.account, "<Id><IBAN>DE021</IBAN></Id>"), p.trailer)
+			p.formatReferences(), cmp.Or(p.amount, "900.00"), p.formatDate(),
+			cmp.Or(p.account, "<Id><IBAN>DE021</IBAN></Id>"), p.trailer)
 	}
 	return append(message, "</FIToFICstmrCdtTrf></Document>"...)
 }
@@ -161,7 +163,8 @@ func withCommonFlags(newCommand func(*app) *cobra.Command) func(*app) *cobra.Com
 
 // runPay returns the error of "marrow pay" with arguments.
 func (f *reportingFixture) runPay(arguments string) error {
-	return runOffline(f.T, withCommonFlags((*app).newPayCommand), arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
+	return runOffline(f.T, withCommonFlags((*app).newPayCommand),
+		arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 
 // sendMessage returns the error of "marrow pay", or of "marrow tx submit" if isOffline is set.
@@ -192,7 +195,8 @@ func (f *reportingFixture) signTransaction(flags string) string {
 
 // submitFile returns the error of "marrow tx submit" with arguments.
 func (f *reportingFixture) submitFile(arguments string) error {
-	return runOffline(f.T, withCommonFlags((*app).newSubmitCommand), arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
+	return runOffline(f.T, withCommonFlags((*app).newSubmitCommand),
+		arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 
 // peekBody returns the body of request without consuming it.
@@ -225,11 +229,13 @@ func (f *reportingFixture) hideReceipts(isInherited bool) {
 		if r.URL.Path == "/v1/outcomes" {
 			var response client.LookupResponse
 			recorder := httptest.NewRecorder()
-			f.node.Server.ServeHTTP(recorder, httptest.NewRequest(r.Method, "http://"+r.Host+r.URL.Path, bytes.NewReader(peekBody(r))))
+			f.node.Server.ServeHTTP(recorder,
+				httptest.NewRequest(r.Method, "http://"+r.Host+r.URL.Path, bytes.NewReader(peekBody(r))))
 			testnet.Must(0, json.NewDecoder(recorder.Body).Decode(&response))
 			for _, lookup := range response.Lookups {
 				if lookup.Receipt != nil && lookup.Receipt.Height <= prunedHeight {
-					problem := client.NewProblem(client.CodePruned, "ID %q is used in a block that the node lacks", lookup.ID)
+					problem := client.NewProblem(client.CodePruned, "ID %q is used in a block that the node lacks",
+						lookup.ID)
 					problem.IsInherited = isInherited
 					w.WriteHeader(problem.Status)
 					_ = json.NewEncoder(w).Encode(problem) // The client may have canceled the request.

@@ -21,16 +21,19 @@ func TestNewExportIsADuplicate(t *testing.T) {
 	const text = "<RmtInf><Ustrd>Flat 1</Ustrd></RmtInf>"
 	complete := testPayment{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}
 	for name, exports := range map[string][2]testPayment{
-		"same content":             {complete, complete},
-		"only the UETR is kept":    {complete, {endToEndID: "other", uetrNumber: 1, amount: "5.00", ageDays: 1}},
-		"new UETR and date":        {complete, {endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 2, ageDays: 40}},
-		"omitted UETR, new date":   {complete, {endToEndID: "RENT", transactionID: "tx-1", ageDays: 1}},
-		"new UETR, TxId and text":  {complete, {endToEndID: "RENT", transactionID: "tx-2", uetrNumber: 2, trailer: text}},
-		"only the EndToEndId":      {complete, {endToEndID: "RENT"}},
-		"other form of the IBAN":   {complete, {endToEndID: "RENT", uetrNumber: 2, account: "<Id><Othr><Id>de02 1</Id></Othr></Id>"}},
-		"InstrId and a new UETR":   {{instructionID: "7", uetrNumber: 1}, {instructionID: "7", uetrNumber: 2}},
-		"only an InstrId":          {{instructionID: "7"}, {instructionID: "7"}},
-		"TxId and a new UETR":      {{transactionID: "tx-1", uetrNumber: 1}, {transactionID: "tx-1", uetrNumber: 2, ageDays: 1}},
+		"same content":           {complete, complete},
+		"only the UETR is kept":  {complete, {endToEndID: "other", uetrNumber: 1, amount: "5.00", ageDays: 1}},
+		"new UETR and date":      {complete, {endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 2, ageDays: 40}},
+		"omitted UETR, new date": {complete, {endToEndID: "RENT", transactionID: "tx-1", ageDays: 1}},
+		"new UETR, TxId and text": {complete,
+			{endToEndID: "RENT", transactionID: "tx-2", uetrNumber: 2, trailer: text}},
+		"only the EndToEndId": {complete, {endToEndID: "RENT"}},
+		"other form of the IBAN": {complete,
+			{endToEndID: "RENT", uetrNumber: 2, account: "<Id><Othr><Id>de02 1</Id></Othr></Id>"}},
+		"InstrId and a new UETR": {{instructionID: "7", uetrNumber: 1}, {instructionID: "7", uetrNumber: 2}},
+		"only an InstrId":        {{instructionID: "7"}, {instructionID: "7"}},
+		"TxId and a new UETR": {{transactionID: "tx-1", uetrNumber: 1},
+			{transactionID: "tx-1", uetrNumber: 2, ageDays: 1}},
 		"only a text is kept":      {{uetrNumber: 1, trailer: text}, {transactionID: "tx-2", trailer: text}},
 		"other normalization form": {{endToEndID: "M\u00e4rz"}, {endToEndID: "Ma\u0308rz"}},
 	} {
@@ -73,8 +76,10 @@ func TestDuplicateOrConflictBlocksNoOtherPayment(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("row", 1))
 	f.requireStatuses(formatPain001("first", testPayment{endToEndID: "a", uetrNumber: 1}), flags, "ACSC")
 	message := formatPain001("second", []testPayment{
-		{endToEndID: "a", uetrNumber: 1}, {endToEndID: "row"}, {endToEndID: "b", uetrNumber: 1}, {endToEndID: "c", uetrNumber: 2},
-		{endToEndID: "c", uetrNumber: 2}, {endToEndID: "d", uetrNumber: 2}, {endToEndID: "e", amount: "9000000.00"}, {endToEndID: "f"},
+		{endToEndID: "a", uetrNumber: 1}, {endToEndID: "row"}, {endToEndID: "b", uetrNumber: 1},
+		{endToEndID: "c", uetrNumber: 2},
+		{endToEndID: "c", uetrNumber: 2}, {endToEndID: "d", uetrNumber: 2}, {endToEndID: "e", amount: "9000000.00"},
+		{endToEndID: "f"},
 		{endToEndID: "f", ageDays: 1},
 	}...)
 	f.requireOutput(ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "6 payments would be refused")
@@ -102,15 +107,18 @@ func TestPaidMessageIsNotRejectedWithAnotherDirectoryOrText(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	message := testPayment{uetrNumber: 1}.formatPacs008()
 	f.requireStatuses(message, flags, "ACSC")
-	f.requireStatuses(message, flags+" --directory "+f.writeFile([]byte("AAAADEFF,member-0\nBBBBDEFF,member-1/2\n")), "PDNG/NARR")
-	f.requireStatuses(testPayment{uetrNumber: 1, trailer: "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>"}.formatPacs008(), flags, "PDNG/NARR")
+	f.requireStatuses(message, flags+" --directory "+f.writeFile([]byte("AAAADEFF,member-0\nBBBBDEFF,member-1/2\n")),
+		"PDNG/NARR")
+	f.requireStatuses(testPayment{uetrNumber: 1, trailer: "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>"}.formatPacs008(),
+		flags, "PDNG/NARR")
 }
 
 func TestRejectedPaymentCanBeIssuedAgain(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("everything", testnet.DefaultBalance))
 	payment := testPayment{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}
 	f.requireStatuses(formatPacs008("first", payment), flags, "RJCT/AM04")
-	f.runCommand(ExitSuccess, "transfer --from member-0/1 --to member-0 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))
+	f.runCommand(ExitSuccess,
+		"transfer --from member-0/1 --to member-0 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))
 	payment.uetrNumber = 2
 	f.requireStatuses(formatPacs008("second", payment), flags, "ACSC")
 }
@@ -121,7 +129,8 @@ func TestConfirmationLiftsOnlyADigest(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			confirmingFlags := flags + " --confirm-new " + f.writeFile([]byte("\ufeff"+formatUETR(2)+"\r\n other \r\n"))
 			formatExport := func(number int) []byte {
-				return formatPacs008(fmt.Sprint(number), testPayment{endToEndID: "RENT", transactionID: "tx", uetrNumber: number})
+				return formatPacs008(fmt.Sprint(number),
+					testPayment{endToEndID: "RENT", transactionID: "tx", uetrNumber: number})
 			}
 			for _, step := range []struct {
 				message       []byte
@@ -135,7 +144,8 @@ func TestConfirmationLiftsOnlyADigest(t *testing.T) {
 				t.Log(f.sendMessage(step.message, step.flags, isOffline))
 				f.requirePaidAmount(step.expectedCount * 900_00)
 			}
-			apitest.AssertEqual(t, "error of a repeat without the flag", f.sendMessage(formatExport(2), flags, isOffline), nil)
+			apitest.AssertEqual(t, "error of a repeat without the flag",
+				f.sendMessage(formatExport(2), flags, isOffline), nil)
 		})
 	}
 }
@@ -151,13 +161,15 @@ func TestEqualPaymentsOfOneMessageNeedAConfirmation(t *testing.T) {
 
 func TestUETRFindsItsPayment(t *testing.T) {
 	payment := testPayment{endToEndID: "RENT", uetrNumber: 1}
-	for name, message := range map[string][]byte{"pain.001": payment.formatPain001(), "pacs.008": payment.formatPacs008()} {
+	for name, message := range map[string][]byte{"pain.001": payment.formatPain001(),
+		"pacs.008": payment.formatPacs008()} {
 		t.Run(name, func(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			f.requireStatuses(message, flags, "ACSC")
 			uetr, receiptPath := formatUETR(1), f.writeFile(nil)
 			f.requireOutput(ExitSuccess, "receipt member-0 "+uetr+" --receipt "+receiptPath, "settled at height 2")
-			f.requireOutput(ExitFailure, "transfer --to member-1 --amount 900 --id "+uetr+" --key "+f.writeKey(f.network.MemberKeys[0]), "was used at height 2")
+			f.requireOutput(ExitFailure, "transfer --to member-1 --amount 900 --id "+uetr+" --key "+
+				f.writeKey(f.network.MemberKeys[0]), "was used at height 2")
 			f.requireOutput(ExitFailure, "pay "+f.writeFile(formatRow(uetr, ""))+flags, "was used at height 2")
 			f.requirePaidAmount(900_00)
 			payeeFlag := " --key " + f.writeKey(f.network.MemberKeys[1])
@@ -174,15 +186,17 @@ func TestUETRFindsItsPayment(t *testing.T) {
 
 func TestExportThatSettlesAfterTheLookupsIsNotRepeated(t *testing.T) {
 	formatExport := func(messageID string, uetrNumber int) []byte {
-		return formatPacs008(messageID, testPayment{endToEndID: "RENT", uetrNumber: uetrNumber}, testPayment{endToEndID: messageID})
+		return formatPacs008(messageID, testPayment{endToEndID: "RENT", uetrNumber: uetrNumber},
+			testPayment{endToEndID: messageID})
 	}
 	for name, test := range map[string]struct {
 		other         []byte
 		expected      string
 		expectedCount uint64
 	}{
-		"same message": {formatExport("own", 1), "ACSC ACSC", 2}, "same UETR": {formatExport("other", 1), duplicate + " ACSC", 3},
-		"other UETR": {formatExport("other", 2), duplicate + " ACSC", 3},
+		"same message": {formatExport("own", 1), "ACSC ACSC", 2},
+		"same UETR":    {formatExport("other", 1), duplicate + " ACSC", 3},
+		"other UETR":   {formatExport("other", 2), duplicate + " ACSC", 3},
 	} {
 		// The first lookup is that of the IDs, and the second that of the secondary IDs.
 		for stage, requestNumber := range map[string]int32{"second lookup": 2, "submission": 3} {
@@ -190,7 +204,8 @@ func TestExportThatSettlesAfterTheLookupsIsNotRepeated(t *testing.T) {
 				f, flags := newPayingFixture(t)
 				var requestCount atomic.Int32
 				f.runBeforeRequest(func(r *http.Request) bool {
-					return (r.URL.Path == "/v1/outcomes" || isPaymentSubmission(r)) && requestCount.Add(1) == requestNumber
+					return (r.URL.Path == "/v1/outcomes" || isPaymentSubmission(r)) &&
+						requestCount.Add(1) == requestNumber
 				}, func(other *reportingFixture) { other.requireStatuses(test.other, flags, "ACSC ACSC") })
 				f.requireStatuses(formatExport("own", 1), flags, test.expected)
 				f.requirePaidAmount(test.expectedCount * 900_00)
@@ -221,16 +236,20 @@ func TestPrunedPaymentBlocksNoOtherPayment(t *testing.T) {
 	paid := testPayment{endToEndID: "RENT", uetrNumber: 1}
 	f.requireStatuses(formatPacs008("first", paid), flags, "ACSC")
 	f.hideReceipts(false)
-	f.requireStatuses(formatPacs008("second", testPayment{endToEndID: "RENT", uetrNumber: 2}, testPayment{endToEndID: "FEE"}), flags, "PDNG/NARR ACSC")
-	f.requireOutput(ExitUnknownOutcome, "pay --json "+f.writeFile(formatPacs008("first", paid, testPayment{endToEndID: "TAX"}))+flags, `"settled_count": 1`)
+	f.requireStatuses(formatPacs008("second", testPayment{endToEndID: "RENT", uetrNumber: 2},
+		testPayment{endToEndID: "FEE"}), flags, "PDNG/NARR ACSC")
+	f.requireOutput(ExitUnknownOutcome, "pay --json "+
+		f.writeFile(formatPacs008("first", paid, testPayment{endToEndID: "TAX"}))+flags, `"settled_count": 1`)
 	f.requirePaidAmount(3 * 900_00)
 }
 
 func TestByteOrderMarkOverridesTheDeclaredEncoding(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	text := append([]byte(`<?xml version="1.0" encoding="ISO-8859-1"?>`), testPayment{endToEndID: "März"}.formatPain001()...)
+	text := append([]byte(`<?xml version="1.0" encoding="ISO-8859-1"?>`),
+		testPayment{endToEndID: "März"}.formatPain001()...)
 	for _, encoded := range [][]byte{
-		testnet.Must(charmap.ISO8859_1.NewEncoder().Bytes(text)), testnet.Must(unicode.UTF8BOM.NewEncoder().Bytes(text)),
+		testnet.Must(charmap.ISO8859_1.NewEncoder().Bytes(text)),
+		testnet.Must(unicode.UTF8BOM.NewEncoder().Bytes(text)),
 		testnet.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(text)),
 	} {
 		f.runCommand(ExitSuccess, "pay "+f.writeFile(encoded)+flags)
@@ -252,7 +271,8 @@ func TestPaymentThatDiffersInAnyIdentifyingElementIsNotConfirmed(t *testing.T) {
 	}
 	for index, template := range templates {
 		for number, expectedCode := range []int{ExitSuccess, ExitFailure} {
-			payment := testPayment{endToEndID: fmt.Sprint("vendor-", index), uetrNumber: index + 1, trailer: fmt.Sprintf(template, number+1)}
+			payment := testPayment{endToEndID: fmt.Sprint("vendor-", index), uetrNumber: index + 1,
+				trailer: fmt.Sprintf(template, number+1)}
 			if template == proxyAccount {
 				payment.account, payment.trailer = payment.trailer, ""
 			}

@@ -47,11 +47,13 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 	remaining := r.ListRemaining()
 	plan := paymentPlan{
 		RowCount: len(r.Transfers), RepeatedCount: r.SummarizeResults().RepeatedCount,
-		Amount: r.formatSum(table.SumAmounts(remaining)), Shortfalls: shortfalls, Transfers: buildTransferViews(remaining, r.Genesis.Decimals),
+		Amount: r.formatSum(table.SumAmounts(remaining)), Shortfalls: shortfalls,
+		Transfers: buildTransferViews(remaining, r.Genesis.Decimals),
 	}
 	for index, result := range r.Results {
 		if result.Cause != nil {
-			plan.Refusals = append(plan.Refusals, refusalView{r.Transfers[index].ID, result.Reason, result.Cause.Error()})
+			plan.Refusals = append(plan.Refusals,
+				refusalView{r.Transfers[index].ID, result.Reason, result.Cause.Error()})
 		}
 	}
 	failures := []error{r.app.printResult(plan, func() {
@@ -60,13 +62,15 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 			rows = append(rows, row{view.ID, view.From, view.To, view.Amount, view.Memo})
 		}
 		r.app.printTable(rows...)
-		r.app.printLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.", plan.RowCount, len(r.RemainingIndexes), plan.Amount)
+		r.app.printLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.",
+			plan.RowCount, len(r.RemainingIndexes), plan.Amount)
 	})}
 	if len(plan.Refusals) > 0 {
 		failures = append(failures, fmt.Errorf("%d payments would be refused:\n%s", len(plan.Refusals), r.ListCauses()))
 	}
 	for _, s := range shortfalls {
-		failures = append(failures, fmt.Errorf("insufficient funds: %v has %s, but its rows need %s", s.Account, s.Balance, s.Required))
+		failures = append(failures,
+			fmt.Errorf("insufficient funds: %v has %s, but its rows need %s", s.Account, s.Balance, s.Required))
 	}
 	return errors.Join(failures...)
 }
@@ -109,7 +113,8 @@ func (r *paymentRun) checkRestrictions(ctx context.Context) error {
 	if member.IsSuspended && len(r.RemainingIndexes) > 0 {
 		return fmt.Errorf("%v: member %q cannot pay", types.OutcomeMemberSuspended, r.Member)
 	}
-	if limit := findElement(member.KeyLimits, func(limit apitypes.KeyLimit) bool { return limit.Key == r.key.PublicKey() }); limit != nil {
+	if limit := findElement(member.KeyLimits,
+		func(limit apitypes.KeyLimit) bool { return limit.Key == r.key.PublicKey() }); limit != nil {
 		return r.checkKeyLimit(limit)
 	}
 	return nil
@@ -131,8 +136,10 @@ func (r *paymentRun) checkKeyLimit(described *apitypes.KeyLimit) error {
 	limit, problems := types.KeyLimit{Accounts: described.Accounts, MaxPerTransfer: maxPerTransfer}, r.NewRowErrors()
 	for position, transfer := range r.ListRemaining() {
 		if !limit.AllowsTransfer(transfer.From.Number, transfer.Amount) {
-			problems.Add(r.RowNumbers[r.RemainingIndexes[position]], fmt.Errorf("%v: --key may not pay %s from %v; 'marrow member keys %s' shows its limits",
-				types.OutcomeKeyLimitExceeded, types.FormatAmount(transfer.Amount, decimals), transfer.From, r.Member))
+			problems.Add(r.RowNumbers[r.RemainingIndexes[position]],
+				fmt.Errorf("%v: --key may not pay %s from %v; 'marrow member keys %s' shows its limits",
+					types.OutcomeKeyLimitExceeded, types.FormatAmount(transfer.Amount, decimals), transfer.From,
+					r.Member))
 		}
 	}
 	if sum := table.SumAmounts(r.ListRemaining()); described.RemainingPerDay != "" && sum.Exceeds(dailyRemainder) {

@@ -21,7 +21,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var paySeedFactor = flag.Uint64("pay-seed-factor", 1, "multiplier of the seed counts of the payment file property tests")
+var paySeedFactor = flag.Uint64("pay-seed-factor", 1,
+	"multiplier of the seed counts of the payment file property tests")
 
 // The formats of a paymentProperty.
 const (
@@ -34,7 +35,8 @@ const (
 // savedIDsByFormat has, for the format of an unstable ID, those in which spreadsheets of several locales save it.
 var savedIDsByFormat = map[string][]string{
 	"000%d": {"%d"}, "CHF0%d": {"CHF %d.00", "CHF0%d"}, "%d.10": {"%d.1", "%d,1"}, "%dE01": {"%d0"},
-	"Müller-%d": {"MÃ¼ller-%d", "M?ller-%d", "Mu\u0308ller-%d"}, "Jan-%d": {"01/01/%d", "1. Jan %d", "janv.-%d"}, "(%d)": {"-%d"},
+	"Müller-%d": {"MÃ¼ller-%d", "M?ller-%d", "Mu\u0308ller-%d"}, "Jan-%d": {"01/01/%d", "1. Jan %d", "janv.-%d"},
+	"(%d)": {"-%d"},
 }
 
 // propertyPayment is one payment. No other has its amount, which identifies it under any ID.
@@ -82,11 +84,13 @@ func (p *paymentProperty) generatePayments(firstNumber, ageDays int, areStable b
 		idFormats = append(idFormats, "000%d", "CHF0%d", "%d.10", "%dE01", "Müller-%d", "Jan-%d", "(%d)")
 	}
 	for number := firstNumber; number < firstNumber+propertyCount; number++ {
-		keptReferences := pickElement(p.random, "UETR", "EndToEndId date", "InstrId date", "text date", "TxId EndToEndId", "TxId")
+		keptReferences := pickElement(p.random, "UETR", "EndToEndId date", "InstrId date", "text date",
+			"TxId EndToEndId", "TxId")
 		if p.format == formatPain {
 			keptReferences = pickElement(p.random, "UETR", "EndToEndId", "InstrId date", "text date")
 		}
-		payments = append(payments, propertyPayment{number, pickElement(p.random, idFormats...), keptReferences, ageDays})
+		payments = append(payments,
+			propertyPayment{number, pickElement(p.random, idFormats...), keptReferences, ageDays})
 	}
 	return payments
 }
@@ -94,7 +98,8 @@ func (p *paymentProperty) generatePayments(firstNumber, ageDays int, areStable b
 func (p *paymentProperty) exportFile(payments []propertyPayment, isChanged bool) propertyFile {
 	p.exportCount++
 	file := propertyFile{payments: slices.Clone(payments), exportNumber: p.exportCount}
-	p.random.Shuffle(len(payments), func(i, j int) { file.payments[i], file.payments[j] = file.payments[j], file.payments[i] })
+	p.random.Shuffle(len(payments),
+		func(i, j int) { file.payments[i], file.payments[j] = file.payments[j], file.payments[i] })
 	if p.format == formatTable {
 		file.content = p.exportTable(file.payments, isChanged)
 		return file
@@ -103,7 +108,8 @@ func (p *paymentProperty) exportFile(payments []propertyPayment, isChanged bool)
 	for _, payment := range file.payments {
 		exports = append(exports, p.exportPayment(payment))
 	}
-	formatMessage := map[string]func(string, ...testPayment) []byte{formatPain: formatPain001, formatPacs: formatPacs008}[p.format]
+	formatMessage := map[string]func(string, ...testPayment) []byte{formatPain: formatPain001,
+		formatPacs: formatPacs008}[p.format]
 	file.content = p.encodeText(formatMessage(fmt.Sprint("export-", p.exportCount), exports...))
 	return file
 }
@@ -129,7 +135,8 @@ func (p *paymentProperty) exportPayment(payment propertyPayment) testPayment {
 	case isKept("InstrId"):
 		export.instructionID, export.uetrNumber = fmt.Sprint(payment.number), pickElement(p.random, 0, newNumber)
 	case isKept("text"):
-		export.instructionID, export.trailer = "", "<RmtInf><Ustrd>"+pickElement(p.random, "März", "Ma\u0308rz")+"</Ustrd></RmtInf>"
+		export.instructionID, export.trailer = "",
+			"<RmtInf><Ustrd>"+pickElement(p.random, "März", "Ma\u0308rz")+"</Ustrd></RmtInf>"
 	}
 	if isKept("TxId") {
 		export.transactionID, export.uetrNumber = fmt.Sprint("tx-", payment.number), pickElement(p.random, 0, newNumber)
@@ -182,14 +189,16 @@ func formatWorkbook(rows [][]string) []byte {
 }
 
 func (p *paymentProperty) encodeText(text []byte) []byte {
-	encoding := pickElement(p.random, unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM))
+	encoding := pickElement(p.random, unicode.UTF8, unicode.UTF8BOM,
+		unicode.UTF16(unicode.LittleEndian, unicode.UseBOM))
 	return testnet.Must(encoding.NewEncoder().Bytes(text))
 }
 
 // countPayments returns the number of transfers of each amount.
 func (p *paymentProperty) countPayments() map[string]int {
 	counts := map[string]int{}
-	for _, entry := range testnet.Must(p.node.Client.ListEntries(p.Context(), client.EntryQuery{Member: "member-0"})).Entries {
+	for _, entry := range testnet.Must(p.node.Client.ListEntries(p.Context(),
+		client.EntryQuery{Member: "member-0"})).Entries {
 		counts[entry.Amount]++
 	}
 	return counts
@@ -212,13 +221,17 @@ func (p *paymentProperty) payFile(file propertyFile) error {
 		}
 	}
 	for index, payment := range file.payments {
-		isConfirmed := index < len(statuses) && (statuses[index] == "ACSC" || statuses[index] == string(types.StatusSettled))
+		isConfirmed := index < len(statuses) &&
+			(statuses[index] == "ACSC" || statuses[index] == string(types.StatusSettled))
 		if (isConfirmed && counts[payment.formatAmount()] == 0) || (err == nil && !isConfirmed) {
-			p.Errorf("payment %d has the statuses %q and %d transfers, and the error is %v", index, statuses, counts[payment.formatAmount()], err)
+			p.Errorf("payment %d has the statuses %q and %d transfers, and the error is %v", index, statuses,
+				counts[payment.formatAmount()], err)
 		}
 		if isConfirmed && p.format != formatTable {
-			if other, _ := p.confirmingExports.LoadOrStore(payment.number, file.exportNumber); other != file.exportNumber {
-				p.Errorf("the exports %d and %d are both confirmed for payment %d", other, file.exportNumber, payment.number)
+			if other, _ := p.confirmingExports.LoadOrStore(payment.number,
+				file.exportNumber); other != file.exportNumber {
+				p.Errorf("the exports %d and %d are both confirmed for payment %d", other, file.exportNumber,
+					payment.number)
 			}
 		}
 	}
@@ -243,7 +256,8 @@ func TestChangedFilesPayEachPaymentOnce(t *testing.T) {
 	for seed := range seedCount * *paySeedFactor {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			p := newPaymentProperty(t, seed)
-			stages := []func(){func() {}, p.outlastIDWindow, func() { p.hideReceipts(false) }, func() { p.hideReceipts(true) }}
+			stages := []func(){func() {}, p.outlastIDWindow, func() { p.hideReceipts(false) },
+				func() { p.hideReceipts(true) }}
 			var earlierFiles []propertyFile
 			for month, startStage := range stages {
 				startStage()
@@ -276,7 +290,8 @@ func TestFileTruncatedAtAnyBytePaysOnlyItsRows(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			p := newPaymentProperty(t, seed)
 			whole := p.exportFile(p.generatePayments(101, 1, true)[:2], false)
-			// A workbook is read from its end, and a message to its end, so a shorter prefix fails as one of these does.
+			// A workbook is read from its end, and a message to its end, so a shorter prefix fails as one of these
+			// does.
 			for length := max(0, len(whole.content)-testedSuffixBytes); length < len(whole.content); length++ {
 				_ = p.payFile(propertyFile{content: whole.content[:length]}) // Most prefixes are refused.
 			}

@@ -41,7 +41,8 @@ func (a *app) newRun(c *connection, member string, file *payment.File) run.Run {
 		c.resetTimeout()
 		progress.Do(func() { a.printNote("Checking for earlier payments: %d of %d rows", finishedCount, totalCount) })
 	}
-	return run.Run{File: file, Config: run.Config{Client: c.Client, Genesis: c.config.Genesis, Member: member, OnLookup: onLookup}}
+	config := run.Config{Client: c.Client, Genesis: c.config.Genesis, Member: member, OnLookup: onLookup}
+	return run.Run{Config: config, File: file}
 }
 
 // checkRows finds the rows that refuse the whole file: one with an unknown account, and any refused row of a table.
@@ -90,7 +91,9 @@ func (r *paymentRun) sendRemaining(ctx context.Context) error {
 	progress := rate.Sometimes{Interval: payProgressInterval}
 	return r.SendRemaining(ctx, r.key, func(finishedCount int) {
 		r.connection.resetTimeout()
-		printProgress := func() { r.app.printNote("%d of %d rows are final", rowCount-remainingCount+finishedCount, rowCount) }
+		printProgress := func() {
+			r.app.printNote("%d of %d rows are final", rowCount-remainingCount+finishedCount, rowCount)
+		}
 		if finishedCount == remainingCount {
 			printProgress()
 		} else {
@@ -120,10 +123,11 @@ type paymentSummary struct {
 // reportResults writes what is known about each row, also after sendErr.
 func (r *paymentRun) reportResults(sendErr error) error {
 	summary, path := r.SummarizeResults(), r.results.path
-	outputErr := errors.Join(r.writeResultsFile(), r.app.printResult(paymentSummary{summary, path, r.app.getGenesisSource()}, func() {
-		settled := fmt.Sprintf("%d of %d rows, in total %s", summary.SettledCount, summary.RowCount, summary.SettledAmount)
+	output := paymentSummary{summary, path, r.app.getGenesisSource()}
+	outputErr := errors.Join(r.writeResultsFile(), r.app.printResult(output, func() {
 		r.app.printTable(
-			row{"Settled:", settled + "; receipts verified"},
+			row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified",
+				summary.SettledCount, summary.RowCount, summary.SettledAmount)},
 			row{"Rejected:", summary.RejectedCount}, row{"Conflicts and duplicates:", summary.ConflictCount},
 			row{"Expired:", summary.ExpiredCount}, row{"Unknown:", summary.UnknownCount},
 			row{"Final before this run:", summary.RepeatedCount}, row{"Results:", path})
@@ -131,9 +135,11 @@ func (r *paymentRun) reportResults(sendErr error) error {
 	causes := r.ListCauses()
 	switch err := errors.Join(sendErr, outputErr); {
 	case err != nil:
-		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
+		return WithExitCode(ExitUnknownOutcome,
+			fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
 	case summary.UnknownCount > 0:
-		return WithExitCode(ExitUnknownOutcome, fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
+		return WithExitCode(ExitUnknownOutcome,
+			fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
 	case summary.ExpiredCount > 0:
 		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', "+
 			"and run the same file again", summary.ExpiredCount)

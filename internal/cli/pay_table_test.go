@@ -11,7 +11,8 @@ import (
 
 func TestOrdinaryIDsNeedNoFlag(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	ids := []string{"1001", "1002", "rent-2027-01", "2027-01-ann", "2027-0001", "PO-17", "Invoice 12", "A1", formatUETR(1)}
+	ids := []string{"1001", "1002", "rent-2027-01", "2027-01-ann", "2027-0001", "PO-17", "Invoice 12", "A1",
+		formatUETR(1)}
 	for _, id := range ids {
 		for range 2 {
 			f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow(id, "Rent"))+flags)
@@ -28,7 +29,8 @@ func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
 		confirmingFlags := flags + " --confirm-new " + f.writeFile([]byte(id))
 		f.requireOutput(ExitFailure, "pay "+f.writeFile(rows)+confirmingFlags, "row 2: id \""+id)
 		arguments := "--file " + f.writeFile(rows) + confirmingFlags + " --genesis " + f.writeGenesisFile()
-		if err := runOffline(t, withCommonFlags((*app).newSignCommand), arguments); err == nil || !strings.Contains(err.Error(), "a spreadsheet may change it") {
+		if err := runOffline(t, withCommonFlags((*app).newSignCommand), arguments); err == nil ||
+			!strings.Contains(err.Error(), "a spreadsheet may change it") {
 			t.Errorf("error of tx sign for %q is %v, expected a refusal", id, err)
 		}
 	}
@@ -38,13 +40,16 @@ func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
 func TestRowsThatAreNumberedAgainSendNothing(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,5.00\n"))+flags)
-	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,7.00\n2,member-1,5.00\n"))+flags, "row 2: id_conflict")
+	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,7.00\n2,member-1,5.00\n"))+flags,
+		"row 2: id_conflict")
 	f.requirePaidAmount(5_00)
 }
 
 func TestRefusedFileLeavesNoEarlierResults(t *testing.T) {
-	first, second := testPayment{endToEndID: "rent", ageDays: 1}.formatPain001(), testPayment{endToEndID: "rent"}.formatPain001()
-	unknownAccount := testPayment{endToEndID: "fee", account: "<Id><Othr><Id>member-1/9</Id></Othr></Id>"}.formatPain001()
+	first, second := testPayment{endToEndID: "rent", ageDays: 1}.formatPain001(),
+		testPayment{endToEndID: "rent"}.formatPain001()
+	unknownAccount := testPayment{endToEndID: "fee",
+		account: "<Id><Othr><Id>member-1/9</Id></Othr></Id>"}.formatPain001()
 	for name, test := range map[string]struct {
 		paid, refused        []byte
 		suffix, confirmation string
@@ -60,7 +65,8 @@ func TestRefusedFileLeavesNoEarlierResults(t *testing.T) {
 			path := f.writeFile(test.paid)
 			requireConfirmation := func(suffix string, expected bool) {
 				t.Helper()
-				if results, _ := os.ReadFile(path + suffix); strings.Contains(string(results), test.confirmation) != expected {
+				if results, _ := os.ReadFile(path + suffix); strings.Contains(string(results),
+					test.confirmation) != expected {
 					t.Errorf("%s is %q, expected %s: %v", suffix, results, test.confirmation, expected)
 				}
 			}

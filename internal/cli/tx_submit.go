@@ -29,7 +29,8 @@ func (a *app) newSubmitCommand() *cobra.Command {
 			return err
 		}
 		if count := len(documents[0].Transfers); receiptPath != "" && count > 1 {
-			return newUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch theirs with 'marrow receipt'", count)
+			return newUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch "+
+				"theirs with 'marrow receipt'", count)
 		}
 		return a.callWithGenesis(ctx, func(ctx context.Context, c *connection) error {
 			outcomes, err := a.submitDocuments(ctx, c, documents, paths)
@@ -37,7 +38,8 @@ func (a *app) newSubmitCommand() *cobra.Command {
 				return err
 			}
 			if err != nil && !isPartialRepeatError(err, outcomes) {
-				err = fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice", err)
+				err = fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice",
+					err)
 			}
 			err = WithExitCode(ExitUnknownOutcome, err)
 			if receipt := outcomes[0].Receipt(); len(outcomes) == 1 && receipt != nil {
@@ -50,14 +52,18 @@ func (a *app) newSubmitCommand() *cobra.Command {
 	return command
 }
 
-// isPartialRepeatError reports whether err is errPartialRepeat or a node's refusal, which another submission would repeat.
+// isPartialRepeatError reports whether err is errPartialRepeat or a node's refusal, which another submission would
+// repeat.
 func isPartialRepeatError(err error, outcomes []client.Outcome) bool {
 	return errors.Is(err, errPartialRepeat) ||
-		(errors.Is(err, client.ErrOutcomeUnknown) && slices.ContainsFunc(outcomes, func(outcome client.Outcome) bool { return outcome.IsPartialRepeat }))
+		(errors.Is(err, client.ErrOutcomeUnknown) &&
+			slices.ContainsFunc(outcomes, func(outcome client.Outcome) bool { return outcome.IsPartialRepeat }))
 }
 
 // submitDocuments returns no outcomes if the transaction was not sent and has none, or if no block can include it.
-func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+func (a *app) submitDocuments(
+	ctx context.Context, c *connection, documents []*transactionDocument, paths []string,
+) ([]client.Outcome, error) {
 	outcomes, err := a.checkDocument(ctx, c, documents[0])
 	if outcomes != nil {
 		return outcomes, err
@@ -68,7 +74,9 @@ func (a *app) submitDocuments(ctx context.Context, c *connection, documents []*t
 }
 
 // checkDocument returns outcomes or an error if the transaction in document must not be sent.
-func (a *app) checkDocument(ctx context.Context, c *connection, document *transactionDocument) (outcomes []client.Outcome, _ error) {
+func (a *app) checkDocument(
+	ctx context.Context, c *connection, document *transactionDocument,
+) (outcomes []client.Outcome, _ error) {
 	if err := document.checkContent(c.config.Genesis); err != nil {
 		return nil, err
 	}
@@ -110,7 +118,8 @@ func (p receiptProof) BuildReceipt(uint32) *types.Receipt { return p.receipt }
 // listOutcomes converts the results of a run that keeps its receipts.
 func listOutcomes(r *run.Run) (outcomes []client.Outcome) {
 	for index, result := range r.Results {
-		outcome := client.Outcome{ID: r.Transfers[index].ID, Status: result.Status, Reason: result.Reason, Height: result.Height}
+		outcome := client.Outcome{ID: r.Transfers[index].ID, Status: result.Status, Reason: result.Reason,
+			Height: result.Height}
 		if problem, isProblem := errors.AsType[*client.Problem](result.Cause); isProblem {
 			outcome.Error = problem
 		} else if result.Cause != nil {
@@ -123,7 +132,9 @@ func listOutcomes(r *run.Run) (outcomes []client.Outcome) {
 	return outcomes
 }
 
-func (c *connection) executeDocuments(ctx context.Context, documents []*transactionDocument, paths []string) ([]client.Outcome, error) {
+func (c *connection) executeDocuments(
+	ctx context.Context, documents []*transactionDocument, paths []string,
+) ([]client.Outcome, error) {
 	if len(documents) == 1 && documents[0].Approvals == nil {
 		return c.ExecuteSigned(ctx, documents[0].Signed)
 	}
@@ -167,7 +178,8 @@ func (a *app) reportOutcomes(outcomes []client.Outcome) error {
 			a.recordReceipt(result, outcome.Receipt())
 		}
 		if failure == nil && result.Status != types.StatusSettled {
-			failure = cmp.Or(checkIncluded(outcome), fmt.Errorf("ID %q is %s: %s", result.ID, result.Status, describeReason(result.Reason)))
+			failure = cmp.Or(checkIncluded(outcome),
+				fmt.Errorf("ID %q is %s: %s", result.ID, result.Status, describeReason(result.Reason)))
 		}
 		rows = append(rows, row{result.ID, result.Status, result.Height, result.Reason})
 	}

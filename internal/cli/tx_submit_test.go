@@ -12,13 +12,16 @@ func TestPartlyPaidSignedFileHasOneRemedy(t *testing.T) {
 	for name, isPaidAfterTheCheck := range map[string]bool{"found by a lookup": false, "refused by the node": true} {
 		t.Run(name, func(t *testing.T) {
 			f, flags := newPayingFixture(t)
-			payFirstRow := func(f *reportingFixture) { f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("inv-1", ""))+flags) }
+			payFirstRow := func(f *reportingFixture) {
+				f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("inv-1", ""))+flags)
+			}
 			if isPaidAfterTheCheck {
 				f.runBeforeRequest(isPaymentSubmission, payFirstRow)
 			} else {
 				payFirstRow(f)
 			}
-			output := f.runCommand(ExitUnknownOutcome, "submit "+f.signFile(f.writeFile([]byte("id,to,amount\ninv-1,member-1,900.00\ninv-2,member-1,1.00\n")), flags))
+			output := f.runCommand(ExitUnknownOutcome, "submit "+
+				f.signFile(f.writeFile([]byte("id,to,amount\ninv-1,member-1,900.00\ninv-2,member-1,1.00\n")), flags))
 			if !strings.Contains(output, "sign the others again") || strings.Contains(output, "Submit the file again") {
 				t.Errorf("output is %q, expected only the advice to sign the other rows again", output)
 			}
@@ -30,7 +33,8 @@ func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
 	for name, firstRow := range map[string]string{"repeat": "1001,member-1,900.00", "conflict": "1001,member-1,5.00"} {
 		t.Run(name, func(t *testing.T) {
 			f, flags := newPayingFixture(t, apitest.NewTransfer("1001", 900_00))
-			path := f.signFile(f.writeFile([]byte("id,to,amount\n"+firstRow+"\n1002,member-1,900.00\n1003,member-1,1.00\n")), flags)
+			path := f.signFile(f.writeFile([]byte("id,to,amount\n"+firstRow+
+				"\n1002,member-1,900.00\n1003,member-1,1.00\n")), flags)
 			f.requireOutput(ExitUnknownOutcome, "submit "+path, "sign the others again with the same IDs")
 			f.runCommand(ExitSuccess, "submit --timeout 10s "+f.signFile(f.writeFile(formatRow("1002", "")), flags))
 			f.network.FinalizeBlockAfter(10*time.Minute, nil)

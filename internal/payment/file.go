@@ -50,7 +50,8 @@ type LegacyPayments map[string]*legacy.Payment
 func NewSignedFile(transfers []types.Transfer, legacyPayments LegacyPayments) *File {
 	f := &File{File: table.File{Transfers: transfers}, isSigned: true}
 	for index, transfer := range transfers {
-		f.RowNumbers, f.legacyPayments = append(f.RowNumbers, index+1), append(f.legacyPayments, legacyPayments[transfer.ID])
+		f.RowNumbers = append(f.RowNumbers, index+1)
+		f.legacyPayments = append(f.legacyPayments, legacyPayments[transfer.ID])
 	}
 	return f
 }

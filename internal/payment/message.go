@@ -28,17 +28,21 @@ type messageConverter struct {
 }
 
 func readMessage(input *bufio.Reader, options Options) (*File, error) {
-	if options.Encoding != nil || options.DecimalSeparator == "," || options.AmountUnit == table.UnitMinor || options.Sheet != "" {
-		return nil, errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and --sheet do not apply")
+	if options.Encoding != nil || options.DecimalSeparator == "," || options.AmountUnit == table.UnitMinor ||
+		options.Sheet != "" {
+		return nil, errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and " +
+			"--sheet do not apply")
 	}
 	prefix, _ := input.Peek(input.Buffered()) // Buffered bytes cannot fail.
-	hasByteOrderMark := slices.ContainsFunc(byteOrderMarks, func(mark []byte) bool { return bytes.HasPrefix(prefix, mark) })
+	hasByteOrderMark := slices.ContainsFunc(byteOrderMarks,
+		func(mark []byte) bool { return bytes.HasPrefix(prefix, mark) })
 	f, problems := new(File), table.RowErrors{IsMessage: true}
 	converter := &messageConverter{Options: options, file: f}
 	message, err := iso20022.Read(table.DecodeText(input, nil), hasByteOrderMark, func(payment *iso20022.Payment) {
 		transfer, err := converter.convertPayment(payment)
 		f.Transfers, f.RowNumbers = append(f.Transfers, transfer), append(f.RowNumbers, len(f.Transfers)+1)
-		f.Details, f.legacyPayments = append(f.Details, payment.Details), append(f.legacyPayments, legacy.NewPayment(payment))
+		f.Details = append(f.Details, payment.Details)
+		f.legacyPayments = append(f.legacyPayments, legacy.NewPayment(payment))
 		if err != nil {
 			problems.Add(len(f.Transfers), fmt.Errorf("line %d, id %.64q: %w", payment.LineNumber, transfer.ID, err))
 		}
@@ -62,8 +66,8 @@ func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Tran
 		}
 	}
 	if payment.NotBefore.After(c.Now) {
-		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: run the file then",
-			payment.NotBefore.Format(time.RFC3339))
+		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: "+
+			"run the file then", payment.NotBefore.Format(time.RFC3339))
 	}
 	var statedSource types.Account
 	if c.IsSourceStated {

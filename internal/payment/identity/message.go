@@ -57,7 +57,8 @@ func DeriveIdentity(payment *iso20022.Payment, amount uint64) (Identity, error) 
 	}
 	creditor, amountText := payment.Creditor.FormatBareAccount(), strconv.FormatUint(amount, 10)
 	if references.TransactionID != "" {
-		i.SecondaryIDs[0] = formatDigest("transaction", references.TransactionID, references.EndToEndID, creditor, amountText)
+		i.SecondaryIDs[0] = formatDigest("transaction", references.TransactionID, references.EndToEndID, creditor,
+			amountText)
 	} else if references.UETR != i.ID {
 		i.SecondaryIDs[0] = references.UETR
 	}

@@ -42,12 +42,15 @@ func TestIdentitiesNeverChange(t *testing.T) {
 		},
 	} {
 		actual, err := DeriveIdentity(&iso20022.Payment{
-			References: test.references, IsInterbank: test.isInterbank, MessageID: "message", CreationText: "2027-01-30T09:00:00",
-			Debtor: iso20022.Party{Bank: []string{"AAAADEFFXXX"}}, Creditor: iso20022.Party{IBAN: "de02 1"},
+			References: test.references, IsInterbank: test.isInterbank, MessageID: "message",
+			CreationText: "2027-01-30T09:00:00",
+			Debtor:       iso20022.Party{Bank: []string{"AAAADEFFXXX"}}, Creditor: iso20022.Party{IBAN: "de02 1"},
 			Dates: []string{"2027-01-31T10:00:00Z"}, Remittance: "Rent",
 		}, 900_00)
-		if tag, _ := ParseMemo(actual.Memo); err != nil || actual != (Identity{test.id, test.secondary, tag + "/022f1276"}) {
-			t.Errorf("%s: identity is %+v with the error %v, expected %q and %q", name, actual, err, test.id, test.secondary)
+		if tag, _ := ParseMemo(actual.Memo); err != nil ||
+			actual != (Identity{test.id, test.secondary, tag + "/022f1276"}) {
+			t.Errorf("%s: identity is %+v with the error %v, expected %q and %q", name, actual, err, test.id,
+				test.secondary)
 		}
 	}
 }

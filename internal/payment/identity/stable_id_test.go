@@ -15,7 +15,8 @@ import (
 )
 
 func TestOrdinaryIDsAreStable(t *testing.T) {
-	const ids = `0|7|123456789012345|a|bob|May|inv-007|INV1001|2027-01-ann|2027-01-bob|Invoice 12|PO-17|SO-1001|A1|1001a|u-1|#17|12_3|` +
+	const ids = `0|7|123456789012345|a|bob|May|inv-007|INV1001|2027-01-ann|2027-01-bob|Invoice 12|PO-17|SO-1001|` +
+		`A1|1001a|u-1|#17|12_3|` +
 		`2027-001|2027/0001|20270115-1|F2027-001|3a4b1c|RE 2027/12|order:7|00000000-0000-4000-8000-000000000001`
 	for id := range strings.SplitSeq(ids, "|") {
 		if err := CheckStable(id); err != nil {
@@ -26,10 +27,14 @@ func TestOrdinaryIDsAreStable(t *testing.T) {
 
 func TestUnstableIDsAreRefusedWithTheirCause(t *testing.T) {
 	for expected, ids := range map[string]string{
-		"in some locale": `000123|1234567890123456|2027.10|2027.1|1,001|1 001|12E3|27e01|5%|2027-01|1/2/27|Jan-27|1-Mrz|XII-27|12:30|` +
-			`3 PM|011AM|TRUE|wahr|net wier|CHF0100|CHF 100.00|100 kr|R-17|Mo 1.2.2027|R5.1.1|2027-01-31T10:30:15|4711 3/3`,
-		"not printable ASCII": "Müller-1|MÃ¼ller|a\tb|１２", "one of the characters": `M?ller|US$5|a\b`, "apostrophe": "'007",
-		"starts with a symbol": "=A1|-5|(5)|@a|#abc", "rounded": "1.23457E+11", "error value": "#REF!|#N/A|Err:502", "is empty": "",
+		"in some locale": `000123|1234567890123456|2027.10|2027.1|1,001|1 001|12E3|27e01|5%|2027-01|1/2/27|` +
+			`Jan-27|1-Mrz|XII-27|12:30|` +
+			`3 PM|011AM|TRUE|wahr|net wier|CHF0100|CHF 100.00|100 kr|R-17|Mo 1.2.2027|R5.1.1|` +
+			`2027-01-31T10:30:15|4711 3/3`,
+		"not printable ASCII": "Müller-1|MÃ¼ller|a\tb|１２", "one of the characters": `M?ller|US$5|a\b`,
+		"apostrophe":           "'007",
+		"starts with a symbol": "=A1|-5|(5)|@a|#abc", "rounded": "1.23457E+11", "error value": "#REF!|#N/A|Err:502",
+		"is empty": "",
 	} {
 		for id := range strings.SplitSeq(ids, "|") {
 			if err := CheckStable(id); err == nil || !strings.Contains(err.Error(), expected) {
@@ -65,10 +70,13 @@ func saveWithLibreOffice(t *testing.T, ids []string, localeID int) [][]string {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "ids.csv")
 	testnet.Must(0, os.WriteFile(path, []byte(`"`+strings.Join(ids, "\"\n\"")+"\"\n"), 0o600))
-	testnet.Must(exec.CommandContext(t.Context(), "soffice", "-env:UserInstallation=file://"+filepath.Join(directory, "profile"),
+	testnet.Must(exec.CommandContext(t.Context(), "soffice",
+		"-env:UserInstallation=file://"+filepath.Join(directory, "profile"),
 		"--headless", fmt.Sprintf("--infilter=CSV:44,34,76,1,,%d,false,true", localeID),
-		"--convert-to", "csv:Text - txt - csv (StarCalc):44,34,76", "--outdir", filepath.Join(directory, "saved"), path).Output())
-	return testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(filepath.Join(directory, "saved", "ids.csv"))))).ReadAll())
+		"--convert-to", "csv:Text - txt - csv (StarCalc):44,34,76", "--outdir", filepath.Join(directory, "saved"),
+		path).Output())
+	return testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(filepath.Join(directory, "saved",
+		"ids.csv"))))).ReadAll())
 }
 
 func TestLibreOfficeChangesNoStableID(t *testing.T) {
@@ -86,7 +94,8 @@ func TestLibreOfficeChangesNoStableID(t *testing.T) {
 			for index, row := range saveWithLibreOffice(t, ids, localeID) {
 				if id, saved := ids[index], row[0]; id != saved {
 					if changedCount++; CheckStable(id) == nil || (CheckStable(saved) == nil && !IsInteger(saved)) {
-						t.Errorf("%q is saved as %q, expected an unstable ID that becomes an unstable one or an integer", id, saved)
+						t.Errorf("%q is saved as %q, expected an unstable ID that becomes an unstable one or "+
+							"an integer", id, saved)
 					}
 				}
 			}

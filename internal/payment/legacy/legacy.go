@@ -106,7 +106,8 @@ func (p *Payment) CheckUse(transfer *types.Transfer, use Use, decimals uint8) er
 
 func (p *Payment) mayBeSamePayment(transfer *types.Transfer, receipt *types.Receipt, decimals uint8) bool {
 	_, messageHash := identity.ParseMemo(receipt.Memo)
-	if isOfVersion5 := messageHash != ""; isOfVersion5 || receipt.Amount != types.FormatAmount(transfer.Amount, decimals) {
+	isOfVersion5 := messageHash != ""
+	if isOfVersion5 || receipt.Amount != types.FormatAmount(transfer.Amount, decimals) {
 		return false
 	}
 	if p.IsRow() {

@@ -45,11 +45,13 @@ func (r *Run) checkEarlierReleases(ctx context.Context, indexes []int) error {
 		return err
 	}
 	c := &earlierReleaseCheck{
-		Run: r, isActive: activation.IsActive, closingTime: activation.Time, fingerprintsByHeight: map[uint64][]uint32{},
+		Run: r, isActive: activation.IsActive, closingTime: activation.Time,
+		fingerprintsByHeight: map[uint64][]uint32{},
 	}
 	if !c.isActive {
 		if c.closingTime, err = r.Client.WaitForCurrentBlockTime(ctx); err != nil {
-			return fmt.Errorf("%w; the check for earlier payments needs a current block: %w", client.ErrOutcomeUnknown, err)
+			return fmt.Errorf("%w; the check for earlier payments needs a current block: %w", client.ErrOutcomeUnknown,
+				err)
 		}
 	}
 	listIDs := func(index int) []string { return r.GetLegacyPayment(index).ListIDs(&r.Transfers[index], c.closingTime) }
@@ -65,7 +67,8 @@ func (c *earlierReleaseCheck) checkLookups(ctx context.Context, index int, looku
 	for _, lookup := range lookups {
 		if lookup.Receipt == nil && !isPruned(&lookup) {
 			if lookup.BlockTime.Before(c.closingTime) {
-				return client.NewProblem(client.CodeBehind, "the lookup of ID %q ends at block %d, expected a block time of at least %v",
+				return client.NewProblem(client.CodeBehind,
+					"the lookup of ID %q ends at block %d, expected a block time of at least %v",
 					lookup.ID, lookup.Height, c.closingTime.UTC())
 			}
 			continue
@@ -96,7 +99,8 @@ func (c *earlierReleaseCheck) refuseUnconfirmed(index int, uses []legacy.Use, ca
 		*result = newRefusal(ReasonEarlierRelease, errBeforeVersion5)
 	case cause == nil:
 	case result.isDecided(): // Its own ID is used, which no confirmation changes.
-		*result = newRefusal(ReasonEarlierRelease, fmt.Errorf("%w; if it is a new payment, change its reference", cause))
+		*result = newRefusal(ReasonEarlierRelease,
+			fmt.Errorf("%w; if it is a new payment, change its reference", cause))
 	case !c.ConfirmedIDs[transfer.ID]:
 		*result = newRefusal(ReasonEarlierRelease, fmt.Errorf("%w; %s", cause, confirmationRemedy))
 	}
@@ -136,7 +140,8 @@ func ReadVerifiedBlock(ctx context.Context, c *client.Client, header *types.Head
 		return nil, err
 	}
 	if block.Header.Hash() != header.Hash() || block.CheckBody() != nil {
-		return nil, fmt.Errorf("%w: block %d does not match its finalized header", client.ErrInvalidResponse, header.Height)
+		return nil, fmt.Errorf("%w: block %d does not match its finalized header", client.ErrInvalidResponse,
+			header.Height)
 	}
 	return block, nil
 }

@@ -63,7 +63,9 @@ func takeIDs(indexes []int, listIDs func(index int) []string) (ids []string, idC
 }
 
 // lookUpIDs bisects ids to find the pruned ones, because a node refuses a whole lookup for one of them.
-func (c *Config) lookUpIDs(ctx context.Context, ids []string, acceptsPruned bool, onAnswer func()) ([]client.Lookup, error) {
+func (c *Config) lookUpIDs(
+	ctx context.Context, ids []string, acceptsPruned bool, onAnswer func(),
+) ([]client.Lookup, error) {
 	lookups, err := c.Client.LookupOutcomes(ctx, client.LookupRequest{Member: c.Member, IDs: ids})
 	if err != nil && (!acceptsPruned || client.GetCode(err) != client.CodePruned) {
 		return nil, err

@@ -21,7 +21,8 @@ type Readers map[string][]types.PublicKey
 func (r Readers) listReaders(transfer *types.Transfer) (keys []types.PublicKey, err error) {
 	for _, member := range []string{transfer.To.Member, transfer.From.Member} {
 		if len(r[member]) == 0 {
-			return nil, fmt.Errorf("the details of ID %q need the key of member %q, which is unknown", transfer.ID, member)
+			return nil, fmt.Errorf("the details of ID %q need the key of member %q, which is unknown", transfer.ID,
+				member)
 		}
 		for _, key := range r[member] {
 			if !slices.Contains(keys, key) {
@@ -35,8 +36,9 @@ func (r Readers) listReaders(transfer *types.Transfer) (keys []types.PublicKey, 
 // checkPayeeCanRead fails if the only reader of the payee of transfer is a threshold key, whose private key nobody has.
 func (r Readers) checkPayeeCanRead(transfer *types.Transfer) error {
 	if keys := r[transfer.To.Member]; len(keys) == 1 && !ed25519.HasPrimeOrder(keys[0]) {
-		return fmt.Errorf("member %q could never read the details of ID %q, because the holders of its threshold key are unknown: "+
-			"pay once that key has signed any transaction; when offline, then %s", transfer.To.Member, transfer.ID, ReadersRemedy)
+		return fmt.Errorf("member %q could never read the details of ID %q, because the holders of its threshold "+
+			"key are unknown: pay once that key has signed any transaction; when offline, then %s",
+			transfer.To.Member, transfer.ID, ReadersRemedy)
 	}
 	return nil
 }

@@ -35,7 +35,8 @@ type Result struct {
 	Height uint64
 	// Cause explains Reason, unless that suffices.
 	Cause error
-	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment or message.
+	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment or
+	// message.
 	IsDuplicate bool
 	// Receipt is set only by a lookup with Config.KeepsReceipts.
 	Receipt *types.Receipt
@@ -64,7 +65,8 @@ func newOutcomeResult(outcome *client.Outcome) Result {
 
 func (r *Run) newReceiptResult(receipt *types.Receipt) Result {
 	result := Result{
-		Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height, IsDuplicate: receipt.Reason == ReasonDuplicate,
+		Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height,
+		IsDuplicate: receipt.Reason == ReasonDuplicate,
 	}
 	if r.KeepsReceipts {
 		result.Receipt = receipt
@@ -105,7 +107,8 @@ func describeReceipt(receipt *types.Receipt) string {
 // NewConflictProblem returns the problem of an item whose ID has receipt, which is for other content.
 func NewConflictProblem(receipt *types.Receipt) *client.Problem {
 	if receipt.SecondaryID != "" {
-		return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d as a reference of the payment %q: %s",
+		return client.NewProblem(client.CodeIDConflict,
+			"ID %q was used at height %d as a reference of the payment %q: %s",
 			receipt.SecondaryID, receipt.Height, receipt.ID, DescribeContent(receipt))
 	}
 	return client.NewProblem(client.CodeIDConflict, "ID %q was used at height %d for other content: %s",

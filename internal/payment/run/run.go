@@ -86,7 +86,8 @@ func (r *Run) checkIDs(ctx context.Context, indexes []int) error {
 		if receipt := lookups[0].Receipt; receipt != nil {
 			r.Results[index] = r.compareReceipt(index, receipt)
 		} else if isPruned(&lookups[0]) {
-			r.Results[index] = Result{Status: types.StatusUnknown, Reason: ReasonPruned, Cause: newPrunedError(lookups[0].ID)}
+			r.Results[index] = Result{Status: types.StatusUnknown, Reason: ReasonPruned,
+				Cause: newPrunedError(lookups[0].ID)}
 		}
 		return nil
 	})
@@ -134,7 +135,8 @@ func (r *Run) omitConfirmedDigest(index int, secondaryID string) (isOmitted bool
 // describeRepeat returns the cause for a payment whose secondaryID is that of original.
 func describeRepeat(secondaryID, original string) error {
 	if identity.IsDigest(secondaryID) {
-		return fmt.Errorf("the payment repeats the reference, accounts and amount of %s; %s", original, confirmationRemedy)
+		return fmt.Errorf("the payment repeats the reference, accounts and amount of %s; %s", original,
+			confirmationRemedy)
 	}
 	return fmt.Errorf("the UETR %q is that of %s", secondaryID, original)
 }
