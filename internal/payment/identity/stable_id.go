@@ -117,5 +117,6 @@ func mayBeDateOrTime(text string, words []string) bool {
 	if groupCount == 1 {
 		return meridiemWords[words[0]] && !strings.HasPrefix(text, words[0]) && !letterSuffixPattern.MatchString(text)
 	}
-	return strings.ContainsAny(text, ": ") || (len(words) == 1 && strings.ContainsAny(text, "-/.,"))
+	isOneWord := len(words) == 1 || strings.Contains(text, ".m") // As in a.m.
+	return strings.ContainsAny(text, ": ") || (isOneWord && strings.ContainsAny(text, "-/.,"))
 }

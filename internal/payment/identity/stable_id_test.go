@@ -29,7 +29,7 @@ func TestUnstableIDsAreRefusedWithTheirCause(t *testing.T) {
 	for expected, ids := range map[string]string{
 		"in some locale": `000123|1234567890123456|2027.10|2027.1|1,001|1 001|12E3|27e01|5%|2027-01|1/2/27|` +
 			`Jan-27|1-Mrz|XII-27|12:30|` +
-			`3 PM|011AM|TRUE|wahr|net wier|CHF0100|CHF 100.00|100 kr|R-17|Mo 1.2.2027|R5.1.1|` +
+			`3 PM|011AM|4.002-a.m.|TRUE|wahr|net wier|CHF0100|CHF 100.00|100 kr|R-17|Mo 1.2.2027|R5.1.1|` +
 			`2027-01-31T10:30:15|4711 3/3`,
 		"not printable ASCII": "Müller-1|MÃ¼ller|a\tb|１２", "one of the characters": `M?ller|US$5|a\b`,
 		"apostrophe":           "'007",
