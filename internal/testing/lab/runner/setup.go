@@ -69,7 +69,7 @@ func (r *runner) createDevnet(ctx context.Context, directory string, spec devnet
 	}
 	r.Progress.Printf("building a chain with %d transfers", transferCount)
 	return agedchain.Build(ctx, directory, agedchain.Spec{
-		Network: spec, TransferCount: transferCount, Participation: 1,
+		Network: spec, TransferCount: transferCount, SyntheticIDCount: r.plan.Network.EarlierIDCount, Participation: 1,
 		TransfersPerBlock: earlierTransfersPerBlock, TransfersPerTransaction: earlierTransfersPerTransaction,
 	})
 }

@@ -84,6 +84,8 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 	if network.Retention.Duration < 0 || network.EarlierTransferCount < 0 {
 		return nil, fmt.Errorf("network: retention is %v and earlier_transfers %d, expected neither below 0",
 			network.Retention, network.EarlierTransferCount)
+	} else if network.EarlierIDCount > 0 && network.EarlierTransferCount == 0 {
+		return nil, fmt.Errorf("network: earlier_ids is %d, which needs earlier_transfers above 0", network.EarlierIDCount)
 	} else if network.EarlierTransferCount > 0 && network.GroupBlocks > 0 {
 		return nil, errors.New("network: group_blocks cannot change the groups of a chain with earlier_transfers")
 	}

@@ -71,6 +71,8 @@ type Network struct {
 	DigestStore string `toml:"digest_store"`
 	// EarlierTransferCount transfers are on the chain before the nodes start.
 	EarlierTransferCount int `toml:"earlier_transfers"`
+	// EarlierIDCount further IDs are only in the indexes.
+	EarlierIDCount uint64 `toml:"earlier_ids"`
 	// Retention and GroupBlocks, unless 0, replace the nodes' retention and the blocks that pruning removes at once.
 	Retention   tomlfile.Duration `toml:"retention"`
 	GroupBlocks uint64            `toml:"group_blocks"`
