@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -16,7 +17,9 @@ import (
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -51,12 +54,34 @@ func startSeaweedFS(t *testing.T) string {
 	return "http://" + endpoint + "/ledger"
 }
 
-func TestS3ArchivedFilePaysNothingTwiceOnAnyNode(t *testing.T) {
+// newS3Configurer returns a function that gives each of its arguments its own prefix in one bucket.
+func newS3Configurer(t *testing.T) func(*home.Config) {
 	url, credentialsPath := startSeaweedFS(t), filepath.Join(t.TempDir(), "archive.toml")
 	testnet.Must(0, os.WriteFile(credentialsPath, fmt.Appendf(nil, "access_key_id = %q\nsecret_access_key = %q\n", accessKeyID, secretAccessKey), 0o600))
 	prefixCount := 0
-	checkArchivingNodes(t, func(config *home.Config) {
+	return func(config *home.Config) {
 		prefixCount++
 		config.Archive, config.ArchiveCredentialsFile = fmt.Sprint(url, "/prefix-", prefixCount), credentialsPath
-	})
+	}
+}
+
+func TestS3ArchivedFilePaysNothingTwiceOnAnyNode(t *testing.T) {
+	checkArchivingNodes(t, newS3Configurer(t))
+}
+
+// All nodes prune, so only the archive nodes' objects have the first file. Node 5 has no archive.
+func TestS3ArchiveNodesServeANodeWithoutAnArchive(t *testing.T) {
+	n := &archivingNetwork{Network: nodetest.CreateNetwork(t, "9", "9", "9", "9", "9", "1"), t: t}
+	configureArchive := newS3Configurer(t)
+	for index, h := range n.Homes {
+		if index < types.DefaultArchiveNodeCount {
+			configureArchive(&h.Config)
+		}
+		n.startNode(t.Context(), index)
+	}
+	heights := n.payFile(5, 0)
+	for index := range n.Homes {
+		n.waitForStoreHeight(index, (*blockstore.Store).PrunedHeight, slices.Max(heights))
+	}
+	n.checkHistory(5, heights, 1)
 }

@@ -37,7 +37,7 @@ type archivingNetwork struct {
 	t *testing.T
 	// fs is nil for the real file system.
 	fs     vfs.FS
-	stores [2]atomic.Pointer[blockstore.Store]
+	stores [6]atomic.Pointer[blockstore.Store]
 }
 
 func (n *archivingNetwork) startNode(ctx context.Context, index int) (waitForExit func() error) {

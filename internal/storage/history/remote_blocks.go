@@ -39,7 +39,7 @@ func (q *heightQuery) answer(x *Index) (codec.Value, error) {
 func (s *Summary) Code(c *codec.Coder) {
 	s.Header.Code(c)
 	for _, count := range []*int{
-		&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount,
+		&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount, &s.SecondaryIDCount,
 		&s.SettledCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount,
 	} {
 		value := uint32(*count)

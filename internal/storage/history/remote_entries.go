@@ -233,21 +233,38 @@ func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight u
 		}
 		at = Position{Height: lastHeight + 1}
 	}
+	// Each computation moves the anchor to the last remote height that it needs, and goes on from there.
 	remote := x.getRemoteHeights()
-	if at.Height > min(remote.Last, anchorHeight) {
-		return x.computeLocalBalances(first, at, anchorHeight, amounts)
+	if at.Compare(Position{Height: anchorHeight + 1}) <= 0 {
+		remote.Last = min(remote.Last, anchorHeight)
 	}
-	if anchorHeight > remote.Last {
-		if err := x.computeLocalBalances(first, Position{Height: remote.Last + 1}, anchorHeight, amounts); err != nil {
+	if anchorHeight < remote.Last {
+		changes := make([]uint64, len(amounts))
+		if err := x.addRemoteChanges(first, Position{Height: anchorHeight + 1}, remote, changes); err != nil {
 			return err
 		}
+		for index := range amounts {
+			amounts[index] -= changes[index]
+		}
+		anchorHeight = remote.Last
 	}
+	if at.Height > remote.Last {
+		return x.computeLocalBalances(first, at, anchorHeight, amounts)
+	}
+	if err := x.computeLocalBalances(first, Position{Height: remote.Last + 1}, anchorHeight, amounts); err != nil {
+		return err
+	}
+	return x.addRemoteChanges(first, at, remote, amounts)
+}
+
+// addRemoteChanges is ComputeBalances with the anchor at the last of remote.
+func (x *Index) addRemoteChanges(first types.Account, at Position, remote interval.Range, amounts []uint64) error {
 	if at.Height < remote.First && x.options.Archive == nil {
 		return x.explainFailure(at.Height, errNotIndexed)
 	}
 	for offset := 0; offset < len(amounts); offset += maxBalancesPerQuery {
 		part, changes := amounts[offset:min(offset+maxBalancesPerQuery, len(amounts))], amountList(nil)
-		q := &balancesQuery{first, uint32(len(part)), at, min(anchorHeight, remote.Last)}
+		q := &balancesQuery{first, uint32(len(part)), at, remote.Last}
 		q.first.Number += uint32(offset)
 		if err := x.fetchAgreed(q, &changes); err != nil {
 			return err

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/peers"
+	historyindex "marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// archiveScript has seven hosts that prune. The first five are the archive nodes.
+type archiveScript struct {
+	*Script
+	// invoices have an outcome at or below paidHeight. Element n is of member n.
+	invoices   []*request
+	paidHeight uint64
+}
+
+func startArchiveScript(t *testing.T, byzantine ...types.NodeID) *archiveScript {
+	s := &archiveScript{Script: NewScript(t, Config{
+		Stakes: EqualStakes(7), Byzantine: types.NewBitmap(byzantine...), SnapshotIntervalBlocks: 1,
+		SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} },
+	})}
+	for member := range s.Hosts {
+		s.invoices = append(s.invoices, s.payInvoice(member, "invoice", s.Hosts[5]))
+	}
+	s.paidHeight = s.Height()
+	s.WaitForAll(s.Hosts[5:], "pruning", func(h *Host) bool { return h.Replica().Store.PrunedHeight() >= s.paidHeight })
+	return s
+}
+
+func (s *archiveScript) payInvoice(member int, id string, h *Host) *request {
+	invoice := parseRequest(s.SignTransfer(member, (member+1)%len(s.Hosts), id, 1, s.Registry().Slot))
+	s.WaitWithin(16*Slot, fmt.Sprintf("outcome of %s of member %d through %v", id, member, h), func() bool { return h.submitRequest(invoice) })
+	return invoice
+}
+
+// checkHistory requires that h gives each invoice its first outcome and its entry, and settles a new one.
+func (s *archiveScript) checkHistory(h *Host) {
+	for member, paid := range s.invoices {
+		if !h.isCorrect() || !s.Hosts[member].isCorrect() {
+			continue
+		}
+		s.payInvoice(member, "invoice", h)
+		var heights []uint64
+		for entry, err := range h.process.index.ScanSelected(types.SelectMember(paid.getMember()), historyindex.Position{}, math.MaxUint64) {
+			if testnet.Must(entry, err).ID == "invoice" && entry.From.Member == paid.getMember() {
+				heights = append(heights, entry.Height)
+			}
+		}
+		if expected := s.history.outcomeHeights[paid.id]; len(heights) != 1 || heights[0] != expected {
+			s.t.Fatalf("%v has entries of the invoice of member %d at the heights %v, expected %d", h, member, heights, expected)
+		}
+	}
+	s.payInvoice(int(h.Node), fmt.Sprint("new-", s.Height()), h)
+}
+
+func (s *archiveScript) restoreHosts(backup func(*Host) Backup, hosts ...*Host) {
+	for _, h := range hosts {
+		h.Restore(backup(h))
+		h.Start()
+	}
+	s.WaitForRole(peers.RoleActive, hosts...)
+	s.WaitForAll(hosts, "complete history", func(h *Host) bool { return h.process.index.GetStatus().IsComplete })
+}
+
+func getEmptyBackup(*Host) Backup { return Backup{} }
+
+func TestErasedNodePaysNothingTwiceWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
+	t.Parallel()
+	for _, liars := range [][]types.NodeID{nil, {0, 1}} {
+		s := startArchiveScript(t, liars...)
+		s.RunFor(types.MaxProtocolVersion().Rules().IDRetention)
+		erased := s.Hosts[6]
+		if s.restoreHosts(getEmptyBackup, erased); liars == nil {
+			s.Hosts[0].Kill()
+			s.Hosts[1].Kill()
+		}
+		if coverage := erased.process.index.Coverage(); coverage.MissingIDHeight < s.paidHeight || coverage.Member != "member-6" {
+			t.Fatalf("the erased node has coverage %+v, expected only its member's IDs through height %d", coverage, s.paidHeight)
+		}
+		s.checkHistory(erased)
+	}
+}
+
+func TestPrunedBlocksOutlastTheRestoreOfEveryArchiveNode(t *testing.T) {
+	t.Parallel()
+	s := startArchiveScript(t)
+	backups := map[*Host]Backup{s.Hosts[1]: s.Hosts[1].TakeBackup(), s.Hosts[4]: s.Hosts[4].TakeBackup()}
+	s.WaitForBlocks(50, s.Hosts...)
+	for _, hosts := range [][]*Host{s.Hosts[:2], s.Hosts[2:4], s.Hosts[4:6]} {
+		s.restoreHosts(func(h *Host) Backup { return backups[h] }, hosts...)
+	}
+	height := s.Height()
+	s.WaitForAll(s.Hosts[:5], "attestation of all blocks", func(h *Host) bool {
+		record := s.Registry().FindArchiveRecord(h.Node)
+		return record.FirstHeight == 1 && record.LastHeight >= height
+	})
+	s.checkHistory(s.Hosts[5])
+}
+
+func TestHistoryMovesToAChangedListOfArchiveNodes(t *testing.T) {
+	t.Parallel()
+	s := startArchiveScript(t)
+	proposal := types.Proposal{Kind: types.ProposalSetArchiveNodes, ArchiveNodes: listArchiveNodes(7)[4:]}
+	for _, signed := range s.SignProposal(s.Registry().Slot, 1, proposal, 0, 1, 2, 3, 4) {
+		operation := parseRequest(signed)
+		s.WaitWithin(16*Slot, "outcome of the operation", func() bool { return s.Hosts[4].submitRequest(operation) })
+	}
+	s.WaitWithin(60*Slot, "the new list", func() bool { return len(s.Registry().ArchiveNodes) == 3 })
+	s.WaitForAll(s.Hosts[:4], "pruning", func(h *Host) bool { return h.Replica().Store.PrunedHeight() >= s.paidHeight })
+	s.restoreHosts(getEmptyBackup, s.Hosts[4])
+	s.checkHistory(s.Hosts[0])
+}
+
+func TestOnlyOneInstanceOfAFailoverPairAttests(t *testing.T) {
+	t.Parallel()
+	s := startArchiveScript(t)
+	standby := s.AddHost(0)
+	standby.Start()
+	s.WaitForRole(peers.RoleStandby, standby)
+	s.RunFor(10 * Slot)
+	for range 30 {
+		s.RunFor(Slot)
+		if active, _ := s.Hosts[0].process.index.GetAttestation(); s.Registry().FindArchiveRecord(0).Store != active.Store {
+			t.Fatalf("the ledger has %+v, expected the store %v of the active instance", s.Registry().FindArchiveRecord(0), active.Store)
+		}
+	}
+}
