@@ -25,7 +25,8 @@ type Fencing struct {
 	// ConfirmationCode is the argument of "marrow confirm-intact", while a confirmation of this process can end a wait.
 	ConfirmationCode string `json:"confirmation_code,omitempty"`
 
-	// RegisteredStakeRatio has a connected process that is registered or confirmed, and CandidateStakeRatio only a candidate.
+	// RegisteredStakeRatio has a connected process that is registered or confirmed, and CandidateStakeRatio only a
+	// candidate.
 	RegisteredStakeRatio float64 `json:"registered_stake_ratio"`
 	CandidateStakeRatio  float64 `json:"candidate_stake_ratio"`
 	// PersistentStakeRatio has registered with a persistent digest store, whether or not it is connected.

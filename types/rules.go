@@ -273,13 +273,11 @@ func buildProtocolRules() []Rules {
 	version5.HasArchiveNodes = true
 	version5.ArchiveAttestationLifetime = day
 	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)
-	version5.HasIncarnations = false
+	version5.HasIncarnations = true
 	version5.IncarnationRequestBlocks = 32
 	version5.IncarnationBurst = 32
 	version5.IncarnationIntervalBlocks = 1800
-	if version5.HasIncarnations {
-		version5.OperationKinds = append([]OperationKind{OperationRegisterIncarnation}, version5.OperationKinds...)
-	}
+	version5.OperationKinds = append([]OperationKind{OperationRegisterIncarnation}, version5.OperationKinds...)
 
 	return []Rules{version1, version2, version3, version4, version5}
 }

@@ -161,6 +161,8 @@ func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
 			startShell(t, firm, blocks[startBlock])
 		}
 	}
+	runShell(t, ".", `for _ in {1..600}; do code=$(marrow status | grep -o 'confirmation code [0-9a-f]*') && break; sleep 0.1; done
+		marrow confirm-intact "${code##* }" --home firm7/successor-node`)
 	runProgram(t, 0, "marrow status --wait active --timeout 1m")
 	checkPaymentFiles(t, successor.Predecessor.Height, " --key "+network.ResolvePath(network.Members[0].Key))
 	t.Setenv("MARROW_GENESIS", "successor/genesis.json")
@@ -194,7 +196,9 @@ func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	}
 	laterCount := writeSettledPayments(t, "later.csv", "firm4/node", commonHeight+1, commonHeight+1000)
 	listed := testnet.Must(os.ReadFile("firm4/successor/later-transfers.csv"))
-	if count := bytes.Count(listed, []byte("Z,member0,")); count != laterCount {
+	// The list also has the operation with which member0's second host has registered.
+	hasOtherPayer := func(transfer string) bool { return !strings.HasPrefix(transfer, "member0/") }
+	if count := len(slices.DeleteFunc(listTransfers(listed), hasOtherPayer)); count != laterCount {
 		t.Errorf("the export lists %d later transfers of member0, expected %d", count, laterCount)
 	}
 	if !bytes.HasPrefix(testnet.Must(os.ReadFile("firm6/successor/later-transfers-other.csv")), listed) {

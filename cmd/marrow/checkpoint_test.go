@@ -41,6 +41,9 @@ func TestNodesAndCommandsKeepTheirCheckpoints(t *testing.T) {
 
 	w.writeFile("later.json", w.runMarrow(0, "checkpoint").stdout)
 	w.requireSubstrings(w.runMarrow(1, "verify old.json --checkpoint later.json").stderr, "fetch the document from a node again")
-	w.requireSubstrings(w.runMarrow(0, "verify old.json").stderr, "validators before era 21")
-	w.waitUntil("node 0 has saved era 21", func() bool { return w.decodeObject(w.readFile("nodes/0/trust/checkpoint.json"))["era"] == 21.0 })
+	// The deposit has ended era 20 or, after the registration of node 4, a later one.
+	laterEra := w.decodeObject(w.readFile("later.json"))["era"].(float64)
+	w.requireEqual("an era after the built chain", laterEra > 20, true)
+	w.requireSubstrings(w.runMarrow(0, "verify old.json").stderr, fmt.Sprint("validators before era ", laterEra))
+	w.waitUntil("node 0 has saved that era", func() bool { return w.decodeObject(w.readFile("nodes/0/trust/checkpoint.json"))["era"] == laterEra })
 }

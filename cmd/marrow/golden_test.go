@@ -83,6 +83,24 @@ func TestVersion1DocumentsVerify(t *testing.T) {
 	w.requireFields(report, jsonObject{"valid": true, "offenders": []int{1, 2}})
 }
 
+// confirmGoldenDisks plays the operators of homes that are all old copies, until every node is active.
+func (w *workspace) confirmGoldenDisks(urls []string) {
+	w.Helper()
+	w.waitUntil("all nodes are active", func() bool {
+		activeCount := 0
+		for index, url := range urls {
+			status := w.readStatus(url)
+			if match := confirmationCodePattern.FindStringSubmatch(status); match != nil && !strings.Contains(status, "height 0,") {
+				// The other confirmations may have ended the wait meanwhile.
+				_ = w.newCommand(marrowPath, "confirm-intact", match[1], "--home", fmt.Sprint("network/nodes/", index)).Run()
+			} else if strings.Contains(status, "State: active") {
+				activeCount++
+			}
+		}
+		return activeCount == len(urls)
+	})
+}
+
 func TestVersion1HomesReplay(t *testing.T) {
 	w := newGoldenWorkspace(t)
 	const tipHash = "f17f850968977af1ef8e974af65b79fb136704e37f07daa8781ac7dfa43d47c4"
@@ -106,7 +124,7 @@ func TestVersion1NetworkContinuesUnderTheCurrentRules(t *testing.T) {
 		urls[index], nodes[index] = w.startGoldenNode("network", index, basePort)
 	}
 	w.environment = append(w.environment, "MARROW_NODE="+strings.Join(urls, ","), "MARROW_PASSPHRASE_FILE=network/passphrase")
-	w.confirmLatestBlock(urls[0], "network/nodes/0") // All homes are old copies.
+	w.confirmGoldenDisks(urls)
 	for _, url := range urls {
 		w.runMarrow(0, "status --wait active --timeout 1m --node", url)
 	}

@@ -197,10 +197,14 @@ func (w *workspace) startCluster(spec devnet.Spec) *cluster {
 	spec.BasePort = w.findBasePort(spec.CountPorts())
 	network, err := devnet.Create(w.directory, spec)
 	w.requireNoError(err)
+	return w.startNetwork(network, marrowPath)
+}
+
+func (w *workspace) startNetwork(network *devnet.Network, program string) *cluster {
 	c := &cluster{workspace: w, network: network}
 	w.Cleanup(func() { process.StopAll(c.nodes) })
 	for index, node := range network.Nodes {
-		child, err := network.StartNode(index, marrowPath, "node")
+		child, err := network.StartNode(index, program, "node")
 		c.requireNoError(err)
 		c.urls, c.nodes = append(c.urls, node.API), append(c.nodes, child)
 	}

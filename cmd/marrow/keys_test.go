@@ -22,13 +22,17 @@ func TestEncryptedKeyPaysThroughSecuredAPI(t *testing.T) {
 	w.requireSubstrings(w.runMarrow(1, "node --home node").stderr, "marrow genesis install")
 	w.writeFile("entry.json", w.runMarrow(0, fmt.Sprintf("genesis entry acme --key owner.key --balance 5 --home node --deposit 100 --address 127.0.0.1:%d", port+1)).stdout)
 	create := "genesis create entry.json --decimals 3 --slot 200ms --cooperative-key " + cooperativeKey
-	w.runJSON(0, create)
+	w.runMarrow(1, create+" --mass-restart-percent 80")
+	w.requireFields(w.runJSON(0, create+" --mass-restart-percent 0")["genesis"], jsonObject{"mass_restart_percent": 0})
 	w.runMarrow(1, create+" --start 2020-01-01")
 	w.runMarrow(1, "genesis install genesis.json --home node --hash", strings.Repeat("0", 64))
 	w.runJSON(0, "genesis install genesis.json --home node")
 	node, err := process.Start(w.resolvePath("node.log"), nil, marrowPath, "node", "--home", w.resolvePath("node"))
 	w.requireNoError(err)
 	t.Cleanup(node.Stop)
+	w.environment = append(w.environment, "MARROW_TOKEN_FILE=node/api.token", "MARROW_CA=node/ca.crt")
+	w.confirmDisk(fmt.Sprint("https://localhost:", port), "node")
+	w.environment = w.environment[:len(w.environment)-2]
 
 	result := w.runJSON(0, "--token-file node/api.token transfer --key owner.key --to treasury --amount 1.5 --ca node/ca.crt --timeout 1m")
 	w.requireFields(result, jsonObject{"status": "settled", "amount": "1.500"})

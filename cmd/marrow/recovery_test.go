@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -14,77 +13,152 @@ import (
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
-	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
-var (
-	confirmationCodePattern = regexp.MustCompile(`confirmation code ([0-9a-f]{8})`)
-	latestBlockCodePattern  = regexp.MustCompile(`latest-block code (\w+)`)
-)
+const confirmationSection = "The network waits for registered stake"
 
-// rebootNode restarts a node without its digest.
-func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
+var confirmationCodePattern = regexp.MustCompile(`confirmation code ([0-9a-f]{8})`)
+
+// clearTmpfs removes the digest of a stopped node, as a reboot does.
+func (w *workspace) clearTmpfs(homeDirectory string) {
+	w.Helper()
+	h, err := home.Load(w.resolvePath(homeDirectory))
+	w.requireNoError(err)
+	w.requireNoError(os.RemoveAll(node.DigestPath(h)))
+}
+
+func (c *cluster) startNode(nodeIndex int, flags ...string) {
 	c.Helper()
-	c.nodes[nodeIndex].Stop()
-	h, err := home.Load(c.resolvePath(c.network.Nodes[nodeIndex].Home))
-	c.requireNoError(err)
-	c.requireNoError(os.RemoveAll(node.DigestPath(h)))
+	var err error
 	c.nodes[nodeIndex], err = c.network.StartNode(nodeIndex, append([]string{marrowPath, "node"}, flags...)...)
 	c.requireNoError(err)
 }
 
-// waitForReason returns the node's status as text once it contains expected.
-func (c *cluster) waitForReason(nodeIndex int, expected string) (status string) {
+func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
 	c.Helper()
-	return c.waitForStatus(c.urls[nodeIndex], expected)
+	c.nodes[nodeIndex].Stop()
+	c.clearTmpfs(c.network.Nodes[nodeIndex].Home)
+	c.startNode(nodeIndex, flags...)
 }
 
-// confirmLatestBlock waits until the node at url asks for that confirmation.
-func (w *workspace) confirmLatestBlock(url, homeDirectory string) {
-	w.Helper()
-	w.runMarrow(0, "confirm-latest", latestBlockCodePattern.FindStringSubmatch(w.waitForStatus(url, "latest-block code"))[1], "--home", homeDirectory)
+// cutPower stops all nodes, runs commands, and reboots the first nodeCount.
+func (c *cluster) cutPower(nodeCount int, commands ...string) {
+	c.Helper()
+	process.StopAll(c.nodes)
+	c.runScript(commands...)
+	for nodeIndex := range nodeCount {
+		c.rebootNode(nodeIndex)
+	}
 }
 
+// readStatus returns the node's status as text with single spaces, or "" if the node does not listen yet.
+func (w *workspace) readStatus(url string) string {
+	output, _ := w.newCommand(marrowPath, "status", "--node", url).Output()
+	return strings.Join(strings.Fields(string(output)), " ")
+}
+
+// waitForStatus returns the result of readStatus once it contains expected.
 func (w *workspace) waitForStatus(url, expected string) (status string) {
 	w.Helper()
+	defer func() {
+		if w.Failed() {
+			w.Log("last status:", status)
+		}
+	}()
 	w.waitUntil(fmt.Sprintf("the status of %s has %q", url, expected), func() bool {
-		output, _ := w.newCommand(marrowPath, "status", "--node", url).Output() // The node may not listen yet.
-		status = string(output)
+		status = w.readStatus(url)
 		return strings.Contains(status, expected)
 	})
 	return status
 }
 
+func (c *cluster) waitForStanding(nodeIndex int, expected string) {
+	c.Helper()
+	c.waitForStatus(c.urls[nodeIndex], "Standing: "+expected)
+}
+
+// waitForCode returns the confirmation code of the node at url.
+func (w *workspace) waitForCode(url string) string {
+	w.Helper()
+	return confirmationCodePattern.FindStringSubmatch(w.waitForStatus(url, "confirmation code"))[1]
+}
+
+func (w *workspace) confirmDisk(url, homeDirectory string) {
+	w.Helper()
+	w.runMarrow(0, "confirm-intact", w.waitForCode(url), "--home", homeDirectory)
+}
+
+// requireWait checks that the node at url asks for a confirmation, and finalizes nothing without one.
+func (w *workspace) requireWait(url string) {
+	w.Helper()
+	w.waitForCode(url)
+	readHeight := func() any { return w.runJSON(0, "status --node", url)["finalized"].(jsonObject)["height"] }
+	height := readHeight()
+	time.Sleep(10 * testSlot)
+	w.requireEqual("the height without a confirmation", readHeight(), height)
+	w.requireSubstrings(w.readStatus(url), "State: recovering", "Standing: candidate")
+}
+
 func TestRunbookResumesFinalityWithoutALostValidator(t *testing.T) {
-	c := newWorkspace(t).startCluster(devnet.Spec{Stakes: []string{"1", "1", "1", "1"}, ValidatorCount: 4, Slot: testSlot})
+	c := newWorkspace(
+		t,
+	).startCluster(devnet.Spec{Stakes: []string{"1", "1", "1", "1", "1"}, ValidatorCount: 5, Slot: testSlot})
 	c.runMarrow(0, "transfer --to member1 --amount 1 --id before"+payerKey)
-	process.StopAll(c.nodes)
-	for nodeIndex := range 3 {
-		c.rebootNode(nodeIndex)
-	}
-	readCode := func(nodeIndex int) string {
-		status := c.waitForReason(nodeIndex, "confirmation code")
-		c.requireSubstrings(status, "largest missing: [3]")
-		return confirmationCodePattern.FindStringSubmatch(status)[1]
-	}
-	block := c.readRunbookBlocks("Recovery waits for a validator")[0]
-	firstCode := readCode(0)
+	c.cutPower(4)
+	block := c.readRunbookBlocks(confirmationSection)[0]
+	firstCode := c.waitForCode(c.urls[0])
+	c.requireSubstrings(
+		c.readStatus(c.urls[0]),
+		"waits for the return of validators 4 (member4) and one confirmation",
+		"validators 0 (member0), 1 (member1), 2 (member2)",
+		"Missing validators (1)",
+		"Registered stake: 0.0%, and 80.0% in candidates",
+	)
 	c.runRunbookBlock(0, block, "5f3a09c1", firstCode)
+	c.waitForStatus(c.urls[1], "Registered stake: 20.0%")
 
 	// Neither the same command nor a restored request confirms a later process.
 	c.writeFile("nodes/0/data/confirm-intact-"+firstCode, "")
 	c.rebootNode(0)
-	secondCode := readCode(0)
+	secondCode := c.waitForCode(c.urls[0])
 	c.requireSubstrings(c.runMarrow(1, "confirm-intact --home nodes/0", firstCode).stderr, "nothing was confirmed")
 	c.requireSubstrings(c.runMarrow(1, "confirm-intact --home nodes/0 ../yes").stderr, "8 hexadecimal digits")
-	c.requireEqual("the confirmation code", readCode(0), secondCode)
+	c.requireEqual("the confirmation code", c.waitForCode(c.urls[0]), secondCode)
 
 	c.runRunbookBlock(0, block, "5f3a09c1", secondCode)
-	c.waitForReason(1, "(now 25.00%)")
-	c.runRunbookBlock(1, block, "5f3a09c1", readCode(1))
-	c.runMarrow(0, "status --wait active --timeout 1m --node", c.urls[2])
-	c.runMarrow(0, "transfer --to member1 --amount 1 --id after --node", c.urls[2], "--key", "members/member0.key")
-	c.runMarrow(0, "receipt member0 before --node", c.urls[2])
+	c.runRunbookBlock(1, block, "5f3a09c1", c.waitForCode(c.urls[1]))
+	c.waitForStatus(c.urls[3], "Registered stake: 40.0%")
+	c.requireWait(c.urls[3])
+	c.runRunbookBlock(2, block, "5f3a09c1", c.waitForCode(c.urls[2]))
+	c.waitForStanding(3, "registered")
+	c.runMarrow(0, "transfer --to member1 --amount 1 --id after --node", c.urls[3], "--key", "members/member0.key")
+	c.runMarrow(0, "receipt member0 before --node", c.urls[3])
+}
+
+func TestRebootedQuorumResumesWithoutASmallValidator(t *testing.T) {
+	c := newWorkspace(
+		t,
+	).startCluster(devnet.Spec{Stakes: []string{"100", "80", "60", "59", "1"}, ValidatorCount: 5, Slot: testSlot})
+	process.StopAll(append(c.nodes[:3:3], c.nodes[4]))
+	for nodeIndex := range 3 {
+		c.rebootNode(nodeIndex)
+	}
+	c.waitForStanding(0, "registered")
+	c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey)
+}
+
+// Version 4 took a change of a file's times, owner or links for a restore.
+func TestChangedFileAttributesKeepTheIncarnation(t *testing.T) {
+	c := newWorkspace(
+		t,
+	).startCluster(devnet.Spec{ValidatorCount: 1, MemberCount: 2, Slot: testSlot, DigestStore: "directory"})
+	for _, command := range []string{
+		"chown -R $(id -u) nodes; chmod -R go-rwx nodes", "cp -al nodes links", "find nodes -exec touch {} +",
+		"cp -r nodes copy; rm -r nodes; mv copy nodes",
+	} {
+		c.cutPower(1, command)
+		c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey)
+	}
 }
 
 func TestNewTransportKeyNeedsNoMissingValidator(t *testing.T) {
@@ -101,15 +175,25 @@ func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
 	c.runMarrow(0, "transfer --to member1 --amount 1"+payerKey)
 	c.nodes[0].Stop()
 	c.runScript("cp -a nodes/0 backup")
-	c.rebootNode(0)
+	c.startNode(0)
 	c.runMarrow(0, "status --wait active --timeout 1m")
 
 	port := c.findBasePort(2)
 	laterURL, laterAddress := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	c.runMarrow(0, fmt.Sprintf("init --home later --genesis genesis.json --api-listen 127.0.0.1:%d --peer-listen %s", port, laterAddress))
+	c.runMarrow(
+		0,
+		fmt.Sprintf(
+			"init --home later --genesis genesis.json --api-listen 127.0.0.1:%d --peer-listen %s",
+			port,
+			laterAddress,
+		),
+	)
 	deposit := c.runJSON(0, "validator list")["validators"].([]any)[0].(jsonObject)["deposit"].(string)
 	c.runMarrow(0, "proposal create approve-stake --member member1 --amount "+deposit+payerKey)
-	c.runMarrow(0, "validator register --home later --key members/member1.key --address "+laterAddress+" --deposit "+deposit)
+	c.runMarrow(
+		0,
+		"validator register --home later --key members/member1.key --address "+laterAddress+" --deposit "+deposit,
+	)
 	later, err := process.Start(c.resolvePath("later.log"), nil, marrowPath, "node", "--home", c.resolvePath("later"))
 	c.requireNoError(err)
 	c.Cleanup(later.Stop)
@@ -117,11 +201,10 @@ func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
 	c.runMarrow(0, "transfer --to member1 --amount 1 --id later"+payerKey)
 	c.writeFile("checkpoint.json", c.runMarrow(0, "checkpoint").stdout)
 
-	c.nodes[0].Stop()
-	c.runScript("rm -r nodes/0", "mv backup nodes/0")
-	c.rebootNode(0)
-	c.waitForReason(0, "recovery needs block")
+	c.cutPower(1, "rm -r nodes/0", "mv backup nodes/0")
+	c.waitForStatus(c.urls[0], "recovery needs block")
 	c.rebootNode(0, "--checkpoint", c.resolvePath("checkpoint.json"))
+	// Half of the stake is no majority, so both validators take part in a mass restart.
 	c.runMarrow(0, "status --wait active --timeout 1m")
 	c.runMarrow(0, "receipt member0 later")
 }
@@ -130,32 +213,30 @@ func TestRestoredFounderDoesNotFinalizeAlone(t *testing.T) {
 func TestValidatorsThatAreAllRestoredWaitForAConfirmation(t *testing.T) {
 	for _, validatorCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(validatorCount), func(t *testing.T) {
-			c := newWorkspace(t).startCluster(devnet.Spec{ValidatorCount: validatorCount, MemberCount: 3, Slot: testSlot})
-			rebootAll := func(commands ...string) {
-				process.StopAll(c.nodes)
-				c.runScript(commands...)
-				for nodeIndex := range c.nodes {
-					c.rebootNode(nodeIndex)
-				}
-			}
+			spec := devnet.Spec{ValidatorCount: validatorCount, MemberCount: 3, Slot: testSlot, DigestStore: "directory"}
+			c := newWorkspace(t).startCluster(spec)
 			const transfer = "transfer --to member1 --amount 1" + payerKey
 			c.runMarrow(0, transfer)
-			rebootAll("tar -cf backup.tar nodes")
-			c.runMarrow(0, "status --wait active --timeout 1m")
-			c.runMarrow(0, transfer)
-
-			rebootAll("rm -r nodes", "tar -xf backup.tar")
-			var status string
-			for nodeIndex := range c.nodes {
-				status = c.waitForReason(nodeIndex, "every validator was restored")
+			c.cutPower(validatorCount, "tar -cf backup.tar nodes")
+			for _, url := range c.urls {
+				c.runMarrow(0, transfer, "--node", url)
 			}
-			code, lastIndex := latestBlockCodePattern.FindStringSubmatch(status)[1], validatorCount-1
-			c.requireSubstrings(c.runMarrow(1, "confirm-intact", code, "--home", c.network.Nodes[lastIndex].Home).stderr, "nothing was confirmed")
-			c.runRunbookBlock(lastIndex, c.readRunbookBlocks("Recovery cannot exclude a later block")[0], "7be01d42", code)
-			c.runMarrow(0, "status --wait active --timeout 1m --node", c.urls[0])
 
-			rebootAll("true")
-			c.runMarrow(0, "status --wait active --timeout 1m")
+			c.cutPower(validatorCount, "rm -r nodes", "tar -xf backup.tar")
+			c.environment = append(c.environment, "XDG_STATE_HOME="+c.resolvePath("state of another client"))
+			for _, url := range c.urls {
+				c.waitForStatus(url, "Do not confirm it")
+			}
+			c.requireWait(c.urls[0])
+			confirm := "confirm-intact --home nodes/0 " + c.waitForCode(c.urls[0])
+			c.requireSubstrings(c.runMarrow(1, confirm).stderr, "nothing was confirmed", "--despite-rollback")
+			c.runMarrow(0, confirm+" --despite-rollback")
+			for nodeIndex := range c.nodes {
+				c.waitForStanding(nodeIndex, "registered")
+			}
+
+			c.cutPower(validatorCount)
+			c.runMarrow(0, transfer)
 		})
 	}
 }
@@ -165,102 +246,58 @@ func TestCopiedDevnetReopensWithoutAnOperator(t *testing.T) {
 	basePort := w.findBasePort(8)
 	w.startDevnet(marrowPath, basePort).Stop()
 	for nodeIndex := range 4 {
-		h, err := home.Load(w.resolvePath(fmt.Sprint("marrow-devnet/nodes/", nodeIndex)))
-		w.requireNoError(err)
-		w.requireNoError(os.RemoveAll(node.DigestPath(h)))
+		w.clearTmpfs(fmt.Sprint("marrow-devnet/nodes/", nodeIndex))
 	}
 	w.runScript("mv marrow-devnet original", "cp -a original marrow-devnet")
 	w.startDevnet(marrowPath, basePort)
-	w.requireSubstrings(w.readFile("marrow-devnet/logs/node0.log"), "confirmed that no later block exists")
+	w.requireSubstrings(w.runScript("cat marrow-devnet/logs/*"), "the operator has confirmed the disk")
 }
 
-// prepareLateLaunch creates the home "node" of the only validator of a genesis that is an hour old.
-func prepareLateLaunch(t *testing.T) (w *workspace, url, createHome string, startAfterReboot func() *process.Process) {
-	w = newWorkspace(t)
+// A founder launches from a copy of its keys. No other home of them may finalize a second block 1, however new the
+// genesis is.
+func TestOnlyTheConfirmedHomeLaunchesAGenesis(t *testing.T) {
+	w := newWorkspace(t)
 	port := w.findBasePort(2)
 	url, address := fmt.Sprint("http://127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	createHome = fmt.Sprintf("marrow init --home node --api-listen 127.0.0.1:%d --peer-listen %s", port, address)
-	w.environment = append(w.environment, "PATH="+filepath.Dir(marrowPath)+":"+os.Getenv("PATH"))
-	w.runScript(createHome, "marrow keys generate owner.key", "marrow keys generate cooperative.key > cooperative.pub",
+	createHome := fmt.Sprintf("marrow init --home node --api-listen 127.0.0.1:%d --peer-listen %s --digest-store %s",
+		port, address, w.resolvePath("digests"))
+	w.environment = []string{"PATH=" + filepath.Dir(marrowPath) + ":" + os.Getenv("PATH")}
+	w.runScript(
+		createHome,
+		"marrow keys generate owner.key",
+		"marrow keys generate cooperative.key > cooperative.pub",
 		"marrow genesis entry acme --key owner.key --balance 1000 --home node --deposit 500 --address "+address+" > entry.json",
-		"marrow genesis create entry.json --cooperative-key cooperative.pub --output genesis.json --slot "+testSlot.String()+
-			" --start "+time.Now().Add(-time.Hour).UTC().Format(time.RFC3339),
-		"cp genesis.json node")
-	w.environment = append(w.environment, "MARROW_NODE="+url, "MARROW_GENESIS=genesis.json", "MARROW_TOKEN_FILE=node/api.token")
-	return w, url, createHome, func() *process.Process {
-		h, err := home.Load(w.resolvePath("node"))
-		w.requireNoError(err)
-		w.requireNoError(os.RemoveAll(node.DigestPath(h)))
-		founder, err := process.Start(w.resolvePath("node.log"), nil, marrowPath, "node", "--home", h.Directory)
+		"marrow genesis create entry.json --cooperative-key cooperative.pub --output genesis.json --slot "+testSlot.String(),
+		"cp genesis.json node",
+		"mv node original",
+		"cp -a original node",
+	)
+	w.environment = append(
+		w.environment,
+		"MARROW_NODE="+url,
+		"MARROW_GENESIS=genesis.json",
+		"MARROW_TOKEN_FILE=node/api.token",
+	)
+	startAfterReboot := func() *process.Process {
+		w.clearTmpfs("node")
+		founder, err := process.Start(w.resolvePath("node.log"), nil, marrowPath, "node", "--home", w.resolvePath("node"))
 		w.requireNoError(err)
 		w.Cleanup(founder.Stop)
 		return founder
 	}
-}
-
-func TestLateLaunchWaitsOnlyWithoutAValidLaunchMarker(t *testing.T) {
-	w, url, createHome, startAfterReboot := prepareLateLaunch(t)
-	// The backup preserves the marker's access time, like tar --atime-preserve.
-	w.runScript("touch -r node/launch-marker times", "cp -a node backup", "touch -r times node/launch-marker", "chown -R $(id -u) node")
 	founder := startAfterReboot()
-	w.runMarrow(0, "status --wait active --timeout 1m")
+	w.requireWait(url)
+	w.confirmDisk(url, "node")
 	w.runMarrow(0, "transfer --key owner.key --to treasury --amount 1")
 	for _, restore := range []string{
 		"rm -r node/data node/trust",
-		"rm -r node/data; cp -a backup/. node",
-		"rm -r node; cp -a backup node",
-		"rm -r node; " + createHome + " --genesis genesis.json; cp backup/*.key node",
+		"rm -r node; cp -a original node",
+		"rm -r node; " + createHome + " --genesis genesis.json; cp original/*.key node",
+		"rm -r node; mv original node",
 	} {
 		founder.Stop()
 		w.runScript(restore)
 		founder = startAfterReboot()
-		w.waitForStatus(url, "the genesis is older than 10m0s, and two thirds of the stake have no valid launch-marker")
+		w.requireWait(url)
 	}
-}
-
-// requireWaitOfUnusedHome launches the home that copyCommands create from "original", and then starts "original".
-func requireWaitOfUnusedHome(t *testing.T, copyCommands ...string) {
-	w, url, _, startAfterReboot := prepareLateLaunch(t)
-	w.runScript(append([]string{"mv node original"}, copyCommands...)...)
-	founder := startAfterReboot()
-	w.confirmLatestBlock(url, "node")
-	w.runMarrow(0, "status --wait active --timeout 1m")
-	founder.Stop()
-	w.runScript("rm -r node", "mv original node")
-	startAfterReboot()
-	w.waitUntil("the original home waits for a confirmation", func() bool {
-		output, _ := w.newCommand(marrowPath, "status", "--json").Output() // The node may not listen yet.
-		if regexp.MustCompile(`"state": *"active"`).Match(output) {
-			t.Fatal("the original home is active without a confirmation")
-		}
-		return latestBlockCodePattern.Match(output)
-	})
-}
-
-func TestOriginalOfALaunchedHomeWaitsForAConfirmation(t *testing.T) {
-	const checkAccessTime = `cd "$0"; echo content > probe; touch -a -d @1 probe; cat probe; test "$(stat -c %X probe)" != 1`
-	if exec.CommandContext(t.Context(), "sh", "-ec", checkAccessTime, t.TempDir()).Run() != nil {
-		t.Skip("the temporary directory records no access times")
-	}
-	requireWaitOfUnusedHome(t, "cp -a original node")
-}
-
-func TestOriginalOfLaunchedKeyFilesWaitsForAConfirmation(t *testing.T) {
-	knownissue.ExpectFailure(t, "Restored founders that no later validator reaches can fork the ledger.", "active without a confirmation", func(t *testing.T) {
-		requireWaitOfUnusedHome(t, "mkdir -m 700 node", "find original -type f ! -name launch-marker -exec cp -p {} node ';'")
-	})
-}
-
-// A cold standby gets the same keys and genesis as the host that launches the successor.
-func TestSuccessorHomeWithCopiedKeysHasNoLaunchMarker(t *testing.T) {
-	c := startCluster(t, 1)
-	c.runMarrow(0, "transfer --id exported --to treasury --amount 1"+payerKey)
-	height := c.runJSON(0, "receipt member0 exported")["height"]
-	process.StopAll(c.nodes)
-	c.runMarrow(0, fmt.Sprint("genesis export --home nodes/0 --height ", height))
-	c.runScript("mkdir -m 700 standby", "cp -p nodes/0/*.key nodes/0/config.toml standby")
-	genesis, err := home.ReadGenesis(c.resolvePath("successor/genesis.json"))
-	c.requireNoError(err)
-	c.runMarrow(0, "genesis install successor/genesis.json --home standby --hash", genesis.Hash().String())
-	c.requireEqual("HasLaunchMarker", (&home.Home{Directory: c.resolvePath("standby")}).HasLaunchMarker(), false)
 }

@@ -2,14 +2,11 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/golden"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -38,8 +35,8 @@ func (n *releasedNetwork) startNodes(indexes ...int) {
 	for _, index := range indexes {
 		n.urls[index], n.nodes[index] = n.startGoldenNode("network", index, n.basePort)
 	}
-	if len(indexes) == goldenValidatorCount { // All homes are old copies.
-		n.confirmLatestBlock(n.urls[0], "network/nodes/0")
+	if len(indexes) == goldenValidatorCount {
+		n.confirmGoldenDisks(n.urls[:])
 	}
 	for _, index := range indexes {
 		n.runMarrow(0, "status --wait active --timeout 1m --node", n.urls[index])
@@ -164,31 +161,4 @@ func TestVersion3NetworkUpgradesWithErasedAndRestoredNodes(t *testing.T) {
 	n.writeFile("proposal.json", n.runMarrow(0, "proposal show 1 --json").stdout)
 	n.requireFields(n.runJSON(0, "proposal approve 1 --content proposal.json"+keyFlag+"member3.key")["proposal_state"],
 		jsonObject{"status": "enacted", "approvers": []string{"member0", "member2", "member3"}})
-}
-
-// The nodes run in this process, because their clocks must be within recovery.MaxOutage of the last block.
-func TestIntactVersion3HomesResumeWithoutAConfirmation(t *testing.T) {
-	n := newReleasedNetwork(t, golden.ExtractVersion3)
-	// These are the file times that a node leaves: it renames files into directories, and rewrites its watermarks.
-	n.runScript("sleep 0.6", "find network/nodes -type d -exec touch {} +", "touch network/nodes/*/data/watermarks")
-	basePort, startedAt := n.findBasePort(14), time.Now()
-	for index := range n.urls {
-		var directory string
-		n.urls[index], directory = n.configureGoldenNode("network", index, basePort)
-		h, result := testnet.Must(home.Load(directory)), make(chan error, 1)
-		clockOffset := h.Genesis.Time.Add(8 * time.Minute).Sub(startedAt)
-		options := node.Options{Now: func() time.Time { return time.Now().Add(clockOffset) }, Logger: slog.New(slog.DiscardHandler)}
-		go func() { result <- node.Run(t.Context(), h, options) }()
-		t.Cleanup(func() {
-			n.requireNoError(<-result)
-			n.requireNoError(os.RemoveAll(node.DigestPath(h)))
-		})
-	}
-	for _, url := range n.urls {
-		n.runMarrow(0, "status --wait active --timeout 1m --node", url)
-	}
-	const releasedHeight = 1231
-	n.waitUntil("the network finalizes new blocks", func() bool {
-		return n.runJSON(0, "block latest --node", n.urls[0])["header"].(jsonObject)["height"].(float64) > releasedHeight+5
-	})
 }

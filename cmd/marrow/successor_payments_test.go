@@ -36,6 +36,7 @@ func (c *cluster) startSuccessorAt(height any) {
 	c.nodes[0], err = c.network.StartNode(0, marrowPath, "node")
 	c.requireNoError(err)
 	c.environment = append(c.environment, "MARROW_GENESIS=successor/genesis.json")
+	c.confirmDisk(c.urls[0], "nodes/0")
 	c.runMarrow(0, "status --wait active --timeout 1m")
 }
 

@@ -15,61 +15,50 @@ const (
 	confirmationTimeoutBase  = 3 * time.Second
 )
 
-const confirmIntactHelp = `Tell a running validator that its disk has everything that its key has signed.
+const confirmIntactHelp = `Make a running validator count as registered.
 
-After a launch, a power loss or many restores, recovery waits for all validators, because any
-of them may hold the only copy of a finalized block. Start the missing ones if you can. If one
-cannot return, finality resumes once more than a third of the stake has current state, which
-this command gives to one validator.
+A validator that cannot show that it continues its registered incarnation is a candidate: at a
+launch, after a restore, on another host, or after a reboot without a persistent digest store.
+Finality waits if too little stake is registered. 'marrow status' then names the validators that
+can end the wait. Start the absent ones if you can, because they may have later blocks.
 
-Confirm only if, since the key's last signature, the disk was not restored, erased, replaced
-or rolled back, and the key has not run on another machine. A false confirmation can lose
-finalized transfers and the deposit.
+Confirm only if both of these hold:
+  - This disk has everything that the key has signed. It was not restored, erased or rolled
+    back since, and the key has not run elsewhere since.
+  - No other host of the key can resume. One that is only unreachable can.
+A false confirmation can fork the ledger, and cost the deposit.
+
+A node that knows of a rollback refuses. Pass --despite-rollback only if every validator was
+restored, and the members agree to abandon all blocks above the height in 'marrow status'.
 
 CODE is the confirmation code in 'marrow status'. It is valid for the running process only.`
 
-const confirmLatestHelp = `Tell a running validator that the network has finalized no block above its height.
-
-If the data of all validators was restored or copied, or their last block is over 10 minutes
-old after reboots, they may be backups of a network that has continued with other validators.
-The same holds for a launch from copied homes, over 10 minutes after the genesis time.
-They then wait for this command on any one of them.
-
-First ask the cooperative and the members whether a validator has joined, and whether anyone
-has a block or a receipt above the height in 'marrow status'. If so, do not confirm: start the
-node with a current checkpoint. A false confirmation forks the ledger, and can cost the
-deposits of all these validators.
-
-CODE is the latest-block code in 'marrow status'. It is valid for the running process only.`
-
 func (a *app) newConfirmIntactCommand() *cobra.Command {
-	return a.newConfirmationCommand("confirm-intact", "Let a recovery end without a validator that cannot return", confirmIntactHelp, (*home.Home).ConfirmIntactDisk)
-}
-
-func (a *app) newConfirmLatestCommand() *cobra.Command {
-	return a.newConfirmationCommand("confirm-latest", "Let a network resume after a long outage or a restore of all validators", confirmLatestHelp, (*home.Home).ConfirmLatestBlock)
-}
-
-func (a *app) newConfirmationCommand(name, summary, help string, confirm func(*home.Home, context.Context, string) error) *cobra.Command {
 	var directory string
+	var acceptsRollback bool
 	command := &cobra.Command{
-		Use:   name + " CODE --home DIRECTORY",
-		Short: summary,
-		Long:  help,
+		Use:   "confirm-intact CODE --home DIRECTORY",
+		Short: "Launch a network, or end its wait for registered stake",
+		Long:  confirmIntactHelp,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			h, err := home.Load(directory)
 			if err != nil {
 				return explainMissingHome(err)
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), confirmationTimeoutBase+confirmationTimeoutSlots*h.Genesis.SlotDuration())
+			timeout := confirmationTimeoutBase + confirmationTimeoutSlots*h.Genesis.SlotDuration()
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := confirm(h, ctx, arguments[0]); err != nil {
+			if err := h.ConfirmIntactDisk(ctx, arguments[0], acceptsRollback); err != nil {
 				return err
 			}
-			return a.printResult(map[string]bool{"confirmed": true}, func() { a.printLine("The node has accepted the confirmation.") })
+			return a.printResult(map[string]bool{"confirmed": true}, func() {
+				a.printLine("The node has accepted the confirmation.")
+			})
 		},
 	}
 	addHomeFlag(command, &directory)
+	command.Flags().BoolVar(&acceptsRollback, "despite-rollback", false,
+		"confirm a disk that is known to be restored, which abandons all later blocks")
 	return command
 }

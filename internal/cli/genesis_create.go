@@ -24,6 +24,7 @@ type amountParameter struct {
 type genesisParameters struct {
 	*types.Genesis
 	slot, unbonding, proposalPeriod, ownerKeyDelay time.Duration
+	massRestartPercent                             uint64
 	amounts                                        []*amountParameter
 }
 
@@ -69,6 +70,8 @@ func (p *genesisParameters) addFlags(command *cobra.Command) {
 	flags.DurationVar(&p.unbonding, "unbonding", time.Duration(p.UnbondingBlocks)*p.SlotDuration(), "unbonding period")
 	flags.DurationVar(&p.proposalPeriod, "proposal-period", types.DefaultProposalPeriod, "time in which a proposal must be approved")
 	flags.DurationVar(&p.ownerKeyDelay, "owner-key-delay", types.DefaultOwnerKeyDelay, "time in which an owner key can object to its approved replacement")
+	flags.Uint64Var(&p.massRestartPercent, "mass-restart-percent", types.DefaultMassRestartPercent,
+		"`PERCENT` of the stake that resumes finality beside one registered validator: 90 to 100, or 0 for never")
 	flags.Uint8Var(&p.Decimals, "decimals", p.Decimals, "`NUMBER` of decimals of every amount")
 	flags.StringVar(&p.Currency, "currency", "", "ISO 4217 `CODE` of every amount, such as EUR")
 	p.amounts = []*amountParameter{
@@ -94,6 +97,9 @@ func (p *genesisParameters) applyFlags() (err error) {
 	}
 	p.SlotMilliseconds = uint32(min(p.slot.Milliseconds(), math.MaxUint32))
 	p.UnbondingBlocks, p.ProposalBlocks, p.OwnerKeyDelayBlocks = p.CountSlots(p.unbonding), p.CountSlots(p.proposalPeriod), p.CountSlots(p.ownerKeyDelay)
+	if p.massRestartPercent != types.DefaultMassRestartPercent {
+		p.MassRestartPercent = &p.massRestartPercent
+	}
 	for _, amount := range p.amounts {
 		if *amount.destination, err = types.ParseAmount(amount.text, p.Decimals); err != nil {
 			return fmt.Errorf("--%s: %w", amount.flag, err)

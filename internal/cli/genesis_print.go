@@ -68,6 +68,7 @@ func (g *genesisView) listParameterRows(supply uint64) []row {
 		{"Unbonding:", g.formatPeriod(g.UnbondingBlocks)},
 		{"Proposal period:", g.formatPeriod(parameters.ProposalBlocks)},
 		{"Owner key delay:", g.formatPeriod(parameters.OwnerKeyDelayBlocks)},
+		{"Mass restart:", formatMassRestart(parameters.MassRestartPercent)},
 		{"Max block bytes:", g.MaxBlockBytes},
 		{"Max block signatures:", g.MaxBlockSignatures},
 		{"Max block transfers:", g.MaxBlockTransfers},
@@ -80,6 +81,13 @@ func (g *genesisView) listParameterRows(supply uint64) []row {
 		{"Treasury:", g.formatAmount(g.TreasuryBalance)},
 		{"Supply:", g.formatAmount(supply)},
 	}
+}
+
+func formatMassRestart(percent uint64) string {
+	if percent == 0 {
+		return "disabled"
+	}
+	return fmt.Sprintf("needs %d%% of the stake", percent)
 }
 
 func (g *genesisView) listMemberRows() []row {
@@ -116,6 +124,9 @@ func (g *genesisView) listValidatorRows() []row {
 	rows := []row{{}, {"VALIDATOR", "MEMBER", "DEPOSIT", "ADDRESSES", "TRANSPORT_KEY", "VOTE_KEY"}}
 	for index, v := range g.Validators {
 		rows = append(rows, row{index, v.Member, g.formatAmount(v.Deposit), strings.Join(v.Addresses, ","), v.TransportKey, v.Key})
+		if !v.Incarnation.IsZero() {
+			rows[len(rows)-1] = append(rows[len(rows)-1], fmt.Sprint("test incarnation ", v.Incarnation))
+		}
 	}
 	return rows
 }

@@ -54,6 +54,7 @@ func TestGenesisCheckShowsEveryField(t *testing.T) {
 		RetiredVoteKeys:      []bls.PublicKey{{3}},
 	}
 	genesis.ArchiveNodes = []types.ArchiveNode{{Node: 1, FailureDomain: "north"}}
+	genesis.MassRestartPercent = new(uint64(96))
 	formatWithoutHash := func() string {
 		var output bytes.Buffer
 		testnet.Must(0, (&app{printer: printer{stdout: &output, stderr: io.Discard}}).printGenesis(genesis))

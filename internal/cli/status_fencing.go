@@ -36,7 +36,11 @@ func (a *app) printFencingWait(fencing *apitypes.Fencing) {
 
 func (a *app) printRemedy(action string, remedy *apitypes.Remedy) {
 	a.printLine("")
-	a.printLine("Validators that can %s, to supply the missing %s of the stake:", action, formatPercent(remedy.MissingStakeRatio))
+	a.printLine(
+		"Validators that can %s, to supply the missing %s of the stake:",
+		action,
+		formatPercent(remedy.MissingStakeRatio),
+	)
 	a.printValidatorStakes(remedy.Validators)
 	if remedy.AlternativeCount > 0 {
 		a.printLine("%d smaller validators can replace them.", remedy.AlternativeCount)

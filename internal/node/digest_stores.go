@@ -76,7 +76,13 @@ func waitForStore(ctx context.Context, store signer.DigestStore, logger *slog.Lo
 			return
 		}
 		if isFirstAttempt {
-			logger.Warn("the node waits for its digest store, and then starts without it", "timeout", storeBootTimeout, "error", err)
+			logger.Warn(
+				"the node waits for its digest store, and then starts without it",
+				"timeout",
+				storeBootTimeout,
+				"error",
+				err,
+			)
 		}
 		time.Sleep(storeBootPollInterval)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -52,8 +53,8 @@ func TestNodeDialsASyncedRegistrationWithoutAViewChange(t *testing.T) {
 			return err
 		})
 	}
-	for _, nodeClient := range network.Clients {
-		nodetest.WaitUntil(t, newActiveCheck(nodeClient))
+	for index := range network.Clients {
+		network.WaitForState(t, index, client.StateActive)
 	}
 	settleTransfer(t, network, 2, "first")
 	stopFunctions[2]()

@@ -60,7 +60,6 @@ type node struct {
 	diskUsage atomic.Pointer[vfs.DiskUsage]
 	link      atomic.Pointer[apitypes.LinkStatus]
 	suspicion forkSuspicion
-	identity  identityRecorder
 	// persistentStore is nil if the home selects tmpfs.
 	persistentStore *digeststore.Store
 
@@ -70,8 +69,6 @@ type node struct {
 	isDisconnecting   map[wire.Peer]bool
 	throttleWarning   rate.Sometimes
 	missedVoteCount   uint64
-	// isIdentityRecorded says that recordDataIdentity has stored the identity in the present role.
-	isIdentityRecorded bool
 }
 
 // Run runs the node of h until ctx ends or the node fails.
@@ -127,11 +124,6 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 }
 
 func (n *node) openReplica(instanceID uint64) (err error) {
-	isDataCopied, err := detectCopiedData(n.options.FS, n.home)
-	if err != nil {
-		return err
-	}
-	n.identity = identityRecorder{fs: n.options.FS, home: n.home}
 	digest := openDigest(n.home)
 	digestStores, err := n.openDigestStores(digest)
 	if err != nil {
@@ -142,9 +134,8 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		Genesis:      n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: digest, Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
-		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.handleRole, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore, IsDataCopied: isDataCopied, HasLaunchMarker: n.home.HasLaunchMarker(),
-		AwaitsUnlistedDial: func(minWait time.Duration) bool { return n.loop.AwaitsUnlistedDial(minWait) },
+		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
+		CountThreadsPerCore: process.CountThreadsPerCore,
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey
@@ -160,7 +151,6 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	n.suspicion.loadHeight(n.options.FS, n.home.DataDirectory())
 	n.replica.Peers.SetForkSuspected(n.GetSuspectedHeight() != 0)
 	n.replica.Chain.Subscribe(func(finalized *ledger.Finalized) { n.updateSuspicion(finalized.Block.Header.Height) })
-	n.replica.Chain.Subscribe(func(*ledger.Finalized) { n.recordDataIdentity() })
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)
 	n.replica.Chain.Subscribe(newProposalLogger(n.options.Logger, n.findOwnMember).handleFinalized)

@@ -13,8 +13,8 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-func TestStakeCountsAsConnectedDuringTheFirstRecoveryQuery(t *testing.T) {
-	network := nodetest.CreateNetwork(t, "100", "100", "1", "1", "1")
+func TestStakeCountsAsConnectedDuringRecovery(t *testing.T) {
+	network := nodetest.CreateNetwork(t, "100", "100", "50", "40", "30")
 	network.StartNode(t.Context(), t, 0, node.Options{})
 	network.StartNode(t.Context(), t, 1, node.Options{})
 	nodetest.WaitUntil(t, func(ctx context.Context) error {
@@ -22,8 +22,8 @@ func TestStakeCountsAsConnectedDuringTheFirstRecoveryQuery(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if status.ConnectedStakeRatio != 200.0/203 || len(status.MissingValidators) != 3 || status.MissingValidators[0].Member != "member2" {
-			return fmt.Errorf("status is %+v, expected 98.5%% of the stake connected and member2 to member4 missing", status)
+		if status.ConnectedStakeRatio != 200.0/320 || len(status.MissingValidators) != 3 || status.MissingValidators[0].Member != "member2" {
+			return fmt.Errorf("status is %+v, expected 62.5%% of the stake connected and member2 to member4 missing", status)
 		}
 		return nil
 	})

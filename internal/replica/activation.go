@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
@@ -16,8 +15,6 @@ import (
 const (
 	operationRetryBlocks = 30
 	operationLifetime    = time.Minute
-	// maxActivationIDs covers the attempts that can be pending together.
-	maxActivationIDs = 16
 )
 
 // activateIfPending asks for a registered validator's stake to count, once its
@@ -46,21 +43,6 @@ func (r *Replica) activateIfPending(finalized *ledger.Finalized) {
 	}
 	activation := types.NewActivation(self, header.Height)
 	r.submitOperation(finalized.Result.Registry, activation)
-	r.activationIDs = append(r.activationIDs[max(len(r.activationIDs)+1-maxActivationIDs, 0):], types.NewIDDigest(validator.Member, activation.ID))
-}
-
-// detectOwnActivation reports a settled activation that this process has submitted. A key is activated
-// only once, so at most one of its hosts does that.
-func (r *Replica) detectOwnActivation(finalized *ledger.Finalized) {
-	if len(r.activationIDs) == 0 || !finalized.Block.Header.EndsEra {
-		return
-	}
-	for index, id := range finalized.Result.IDs {
-		if slices.Contains(r.activationIDs, id) && finalized.Block.Results.Outcomes[index] == types.OutcomeSettled {
-			r.activationIDs = nil
-			r.Consensus.HandleOwnActivation(finalized.Result.Registry.Set)
-		}
-	}
 }
 
 // signOperation appends a suffix to operation.ID, and signs it with the transport key. registry is the finalized one.

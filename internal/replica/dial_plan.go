@@ -7,7 +7,7 @@ import (
 )
 
 // oldestNodeCount nodes with the lowest IDs are dialed urgently. If all validators of an earlier set are restored, a dial
-// must reach one of them within rule 12's wait, which background dials miss if many addresses fail.
+// must reach one of them before an operator confirms it, and background dials are late if many addresses fail.
 const oldestNodeCount = 4
 
 // BuildDialPlan is that of consensus, except that no dial is deferred while stray votes are overdue:

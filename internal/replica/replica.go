@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -68,10 +67,6 @@ type Config struct {
 	Logger       *slog.Logger
 	// DigestStores keep the process's incarnation (rule 11).
 	DigestStores signer.Stores
-	// IsDataCopied says that Directory lacks the original files of the last recovery: it is new, restored or copied.
-	IsDataCopied bool
-	// HasLaunchMarker says that the home is no copy, and that its vote key has never been active in it.
-	HasLaunchMarker bool
 	// HaltMarkerPaths are the path prefixes, on Digest.FS, of the markers of a halt on a fork.
 	HaltMarkerPaths []string
 	// Tuning is nil except in tests, which replace the defaults with it.
@@ -89,8 +84,6 @@ type Config struct {
 	Yield func()
 	// CountThreadsPerCore, unless nil, returns the number of the host's runnable threads for each core.
 	CountThreadsPerCore func() float64
-	// AwaitsUnlistedDial, unless nil, is p2p.Mesh.AwaitsUnlistedDial.
-	AwaitsUnlistedDial func(minWait time.Duration) bool
 }
 
 // Replica is used on the loop only, except where a component says otherwise. Its
@@ -120,11 +113,6 @@ type Replica struct {
 	closers      []func() error
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
 	nextActivationHeight, nextSignalHeight uint64
-	// activationIDs are those of the latest activations that this process has submitted.
-	activationIDs []types.IDDigest
-
-	blockTimeLead blockTimeLead
-	wasStandby    standbyRole
 }
 
 // Open loads the data directory. It blocks, and sends nothing until Start.
@@ -138,7 +126,7 @@ func Open(env loop.Env, config Config) (*Replica, error) {
 	if config.Tuning != nil {
 		*r.Context.Tuning() = *config.Tuning
 	}
-	for _, open := range []func() error{r.openChain, r.openStandbys, r.openStandbyRole, r.openBlockTimeLead, r.openTrust, r.openSlashing, r.checkCheckpoint, r.openSync, r.openConsensus} {
+	for _, open := range []func() error{r.openChain, r.openTrust, r.openSlashing, r.checkCheckpoint, r.openSync, r.openConsensus} {
 		if err := open(); err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -196,7 +184,6 @@ func (r *Replica) openChain() (err error) {
 	r.Chain.Subscribe(r.Pipeline.HandleFinalized)
 	r.Chain.Subscribe(r.Pool.HandleFinalized)
 	r.Chain.Subscribe(r.activateIfPending)
-	r.Chain.Subscribe(r.detectOwnActivation)
 	r.Chain.Subscribe(r.signalVersion)
 	return nil
 }
@@ -259,20 +246,15 @@ func (r *Replica) openConsensus() error {
 	}
 	r.closers = append(r.closers, guardedKey.Close)
 	if stored.IsDamaged {
-		r.config.Logger.Warn("the watermark file is damaged; recovery treats it as a restored disk")
+		r.config.Logger.Warn("the watermark file is damaged; the node treats it as a restored disk")
 	}
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline: r.Pipeline, AwaitsUnlistedDial: r.config.AwaitsUnlistedDial, IsDataCopied: r.config.IsDataCopied, HasLaunchMarker: r.config.HasLaunchMarker,
+		Pipeline: r.Pipeline, FS: r.config.FS, StandbysPath: r.joinPath("standbys"),
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch, SignOperation: r.signOperation,
-		GetBlockTimeLead: func() time.Duration { return time.Duration(r.blockTimeLead) },
-		WasStandby:       func() bool { return bool(r.wasStandby) },
 		OnRole: func() {
-			if r.Peers.Role() == peers.RoleActive {
-				r.recordStandbyRole(false)
-			}
 			if r.config.OnRole != nil {
 				r.config.OnRole()
 			}

@@ -5,7 +5,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// QueryUnlisted asks an unlisted dialer for a later block, which stops recovery (rule 12), and
+// QueryUnlisted asks an unlisted dialer for a later block, which it must then catch up with (rule 11), and
 // compares the two histories (rule 25). It then calls done.
 func (r *Replica) QueryUnlisted(call forkwatch.Call, done func()) {
 	r.Forks.FetchLaterFinality(call, func(finality *types.Justification) {

@@ -72,6 +72,7 @@ const createFixedEncoder = (sizeBytes) => (text) => {
   return bytes;
 };
 
+export const encodeBytes16 = createFixedEncoder(16);
 export const encodeBytes32 = createFixedEncoder(32);
 export const encodeBytes48 = createFixedEncoder(48);
 export const encodeBytes96 = createFixedEncoder(96);

@@ -1,8 +1,8 @@
 // The genesis file, which is the only input that a verifier trusts.
 import { bls12_381 } from '@noble/curves/bls12-381.js';
 import {
-  computeHash, createLayoutEncoder, createListEncoder, encodeBoolean, encodeBytes32, encodeBytes48, encodeBytes96,
-  encodeDecimalU64, encodeText32, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
+  computeHash, concatBytes, createLayoutEncoder, createListEncoder, encodeBoolean, encodeBytes16, encodeBytes32, encodeBytes48,
+  encodeBytes96, encodeDecimalU64, encodeText32, encodeU32, encodeU64, encodeU8, requireCondition, requireMatch,
 } from './encoding.js';
 
 const POSSESSION_CIPHERSUITE = 'BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_';
@@ -94,12 +94,23 @@ const encodeOptionalPredecessor = (predecessor) => (predecessor === undefined ? 
 
 const encodeVersion2Genesis = createLayoutEncoder({ ...VERSION_2_FIELDS, predecessor: encodeOptionalPredecessor });
 
-const encodeVersion5Genesis = createLayoutEncoder({
+const DEFAULT_MASS_RESTART_PERCENT = 95;
+
+const encodeVersion5Fields = createLayoutEncoder({
   ...VERSION_2_FIELDS,
   archive_nodes: createListEncoder(createLayoutEncoder({ node: encodeU32, failure_domain: encodeText32 })),
   version5_time: (text) => encodeU64(text === undefined ? 0 : parseTime(text)),
-  predecessor: encodeOptionalPredecessor,
+  mass_restart_percent: (percent) => encodeU64(percent ?? DEFAULT_MASS_RESTART_PERCENT),
 });
+
+const encodeIncarnation = ({ incarnation = '0'.repeat(32) }) => encodeBytes16(incarnation);
+
+const omitIncarnation = (validator) => Object.fromEntries(Object.entries(validator).filter(([name]) => name !== 'incarnation'));
+
+const encodeVersion5Genesis = ({ predecessor, validators, ...fields }) => concatBytes(
+  encodeVersion5Fields({ ...fields, validators: validators.map(omitIncarnation) }),
+  ...validators.map(encodeIncarnation),
+  encodeOptionalPredecessor(predecessor));
 
 const GENESIS_ENCODERS = new Map([
   [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis], [4, encodeVersion2Genesis],

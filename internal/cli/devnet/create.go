@@ -185,9 +185,6 @@ func (b *builder) writeValidator(index int) error {
 // registerIncarnation lets the first host of a validator launch without an operator. A real network
 // must not do that, because a copy of the unused home would count as registered too.
 func (b *builder) registerIncarnation(index int) error {
-	if !b.Genesis.ProtocolVersion().Rules().HasIncarnations {
-		return nil
-	}
 	id := &b.Genesis.Validators[index].Incarnation
 	_, _ = rand.Read(id[:]) // It never fails.
 	path := b.ResolvePath(b.Nodes[index].Home, home.DataSubdirectory, replica.WatermarksFile)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,9 +30,9 @@ const (
 )
 
 var (
-	errAllExited           = errors.New("all nodes have exited")
-	latestBlockCodePattern = regexp.MustCompile(`latest-block code (\w+)`)
-	shellSafePattern       = regexp.MustCompile(`^[A-Za-z0-9_./:+-]+$`)
+	errAllExited            = errors.New("all nodes have exited")
+	confirmationCodePattern = regexp.MustCompile(`confirmation code (\w+)`)
+	shellSafePattern        = regexp.MustCompile(`^[A-Za-z0-9_./:+-]+$`)
 )
 
 // supervisor owns the processes of a running network.
@@ -114,7 +115,9 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 			if _, err := CheckReady(ctx, s.clients[readyCount]); err == nil {
 				readyIndex = readyCount
 			} else if s.processes[readyCount].IsRunning() {
-				s.confirmLatestBlock(ctx, readyCount, err.Error())
+				if confirmationCodePattern.MatchString(err.Error()) {
+					s.confirmDisks(ctx)
+				}
 				progress.Do(func() { s.output.Printf("Waiting for node %d: %v", readyCount, err) })
 				return err
 			}
@@ -139,16 +142,27 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 	return nil
 }
 
-// confirmLatestBlock acts as `marrow confirm-latest` if waitingReason has its code. The supervisor runs every node of the network.
-func (s *supervisor) confirmLatestBlock(ctx context.Context, nodeIndex int, waitingReason string) {
-	match := latestBlockCodePattern.FindStringSubmatch(waitingReason)
-	if match == nil {
-		return
-	}
+// confirmDisks acts as `marrow confirm-intact` on each node that offers it. The supervisor runs every node of the
+// network, so no other host exists, and whatever their disks have is the latest state.
+func (s *supervisor) confirmDisks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second+s.Genesis.SlotDuration())
 	defer cancel()
-	if h := (&home.Home{Directory: s.ResolvePath(s.Nodes[nodeIndex].Home)}); h.ConfirmLatestBlock(ctx, match[1]) == nil {
-		s.output.Printf("Confirmed that node %d has the latest block.", nodeIndex)
+	var confirmations sync.WaitGroup
+	var confirmedCount atomic.Int64
+	for nodeIndex, node := range s.Nodes {
+		confirmations.Go(func() {
+			status, err := s.clients[nodeIndex].GetStatus(ctx)
+			if err != nil {
+				return
+			}
+			h, match := &home.Home{Directory: s.ResolvePath(node.Home)}, confirmationCodePattern.FindStringSubmatch(status.WaitingReason)
+			if match != nil && h.ConfirmIntactDisk(ctx, match[1], true) == nil {
+				confirmedCount.Add(1)
+			}
+		})
+	}
+	if confirmations.Wait(); confirmedCount.Load() > 0 {
+		s.output.Printf("Confirmed the disks of %d nodes.", confirmedCount.Load())
 	}
 }
 

@@ -90,9 +90,13 @@ func (s metricSink) sendFencingGauges(fencing *apitypes.Fencing) {
 			continue
 		}
 		for _, validator := range remedy.Validators {
-			s.sendMetric(prometheus.GaugeValue, "needed_stake_ratio", "Share of stake of a validator that a waiting network needs.",
+			s.sendMetric(
+				prometheus.GaugeValue,
+				"needed_stake_ratio",
+				"Share of stake of a validator that a waiting network needs.",
 				validator.StakeRatio,
-				prometheus.Labels{"action": action, "validator": fmt.Sprint(validator.Index), "member": validator.Member})
+				prometheus.Labels{"action": action, "validator": fmt.Sprint(validator.Index), "member": validator.Member},
+			)
 		}
 	}
 }

@@ -2,9 +2,12 @@ package api_test
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -37,5 +40,36 @@ func TestStatusAndMetricsNameWhomAWaitingNetworkNeeds(t *testing.T) {
 		`needed_stake_ratio{action="confirmation",member="member-1",validator="1"}`,
 	} {
 		apitest.AssertEqual(t, "the metrics have "+series, strings.Contains(metrics, "\nmarrow_"+series), true)
+	}
+}
+
+func TestCandidateIsReadyOnlyWhileItFollowsFinality(t *testing.T) {
+	var clockOffset atomic.Int64
+	network := apitest.NewNetwork(t, testnet.Config{})
+	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) {
+		config.Now = func() time.Time { return network.Now().Add(time.Duration(clockOffset.Load())) }
+	}})
+	network.FinalizeBlock()
+	node.SetState(apitypes.StateRecovering)
+	for name, test := range map[string]struct {
+		hasSynced bool
+		fencing   *apitypes.Fencing
+		blockAge  time.Duration
+		expected  apitypes.Code
+	}{
+		"following":       {true, new(apitypes.Fencing), 0, ""},
+		"syncing":         {false, new(apitypes.Fencing), 0, apitypes.CodeRecovering},
+		"version 4":       {true, nil, 0, apitypes.CodeRecovering},
+		"restored quorum": {true, &apitypes.Fencing{Wait: new(apitypes.FencingWait)}, 0, apitypes.CodeRecovering},
+		"old block":       {true, new(apitypes.Fencing), time.Hour, apitypes.CodeRecovering},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node.HasSynced.Store(test.hasSynced)
+			node.Fencing.Store(test.fencing)
+			clockOffset.Store(int64(test.blockAge))
+			for _, path := range []string{"/readyz", "/v1/members", "/v1/members/member-0/outcome?id=unused"} {
+				assertCode(t, serveRequest(node, "GET", path, ""), test.expected)
+			}
+		})
 	}
 }

@@ -166,7 +166,7 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	}
 	allowsStale := r.Header.Get(apitypes.AllowStaleHeader) == "true"
 	isStaleRead := allowsStale && p != s.policies.submit && p != s.policies.stream && s.isSyncStalled(&status)
-	isRefused := (status.State == apitypes.StateRecovering && !p.isServedInRecovery && !p.servesProofsInRecovery && !isStaleRead) ||
+	isRefused := (s.isRecovering(&status) && !p.isServedInRecovery && !p.servesProofsInRecovery && !isStaleRead) ||
 		(status.State == apitypes.StateHalted && p.isRefusedInHalt)
 	if isRefused || r.Header.Get(apitypes.RequireReadyHeader) == "true" {
 		if err := s.checkReadiness(&status); err != nil {

@@ -56,9 +56,18 @@ func (s *Server) isSyncStalled(status *apitypes.ReplicaStatus) bool {
 	return height > 0 && status.PeerHeight <= height && s.config.Ingress.IsTipArrivalStale(s.config.Now())
 }
 
+// isRecovering excludes a candidate that follows finality. Only its signatures wait for its registration,
+// which can take long if its key has used up its registrations.
+func (s *Server) isRecovering(status *apitypes.ReplicaStatus) bool {
+	if status.State != apitypes.StateRecovering {
+		return false
+	}
+	return !status.HasSynced || status.Fencing == nil || status.Fencing.Wait != nil || s.isBehind(status)
+}
+
 // checkRecovered returns errRecovering while the node may lack blocks that it has finalized before.
 func (s *Server) checkRecovered() error {
-	if s.config.Node.GetStatus().State == apitypes.StateRecovering {
+	if s.isRecovering(new(s.config.Node.GetStatus())) {
 		return errRecovering
 	}
 	return nil
@@ -76,7 +85,7 @@ func (s *Server) replaceOutdatedRefusal(problem *apitypes.Problem) *apitypes.Pro
 func (s *Server) checkReadiness(status *apitypes.ReplicaStatus) error {
 	age, isStale := s.getFinalityAge()
 	switch state := status.State; {
-	case state == apitypes.StateRecovering:
+	case s.isRecovering(status):
 		return errRecovering
 	case state == apitypes.StateHalted:
 		return apitypes.NewProblem(apitypes.CodeHalted, "the node has halted on conflicting finality and settles nothing; see /v1/fork-report")
@@ -117,7 +126,7 @@ func (s *Server) buildStatus() *apitypes.Status {
 
 func (s *Server) getStatus(ctx context.Context, _ *noInput) (*apitypes.Status, error) {
 	status := s.buildStatus()
-	if status.State != apitypes.StateRecovering {
+	if !s.isRecovering(&status.ReplicaStatus) {
 		// The store has a block just before the other readers do. After this wait,
 		// later reads include the reported block. The status is valid without it.
 		_ = s.waitForHeight(ctx, status.Finalized.Height)

@@ -146,7 +146,10 @@ func describeFailure(err error) error {
 	return errors.New("PostgreSQL: " + strings.ReplaceAll(err.Error(), "\n", "; "))
 }
 
-func (s *postgreSQLStore) loadDigest(ctx context.Context, incarnation types.IncarnationID) (digest types.Hash, _ error) {
+func (s *postgreSQLStore) loadDigest(
+	ctx context.Context,
+	incarnation types.IncarnationID,
+) (digest types.Hash, _ error) {
 	result, err := s.executeStatement(ctx, selectDigest, incarnation[:])
 	if err == nil && len(result.Rows) > 0 {
 		copy(digest[:], result.Rows[0][0])
@@ -154,7 +157,11 @@ func (s *postgreSQLStore) loadDigest(ctx context.Context, incarnation types.Inca
 	return digest, err
 }
 
-func (s *postgreSQLStore) swapDigest(ctx context.Context, incarnation types.IncarnationID, expected, next types.Hash) error {
+func (s *postgreSQLStore) swapDigest(
+	ctx context.Context,
+	incarnation types.IncarnationID,
+	expected, next types.Hash,
+) error {
 	var result *pgconn.Result
 	var err error
 	expectedRowCount := int64(1)

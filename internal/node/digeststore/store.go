@@ -75,7 +75,9 @@ func (s *Store) LoadDigest(incarnation types.IncarnationID) (types.Hash, error) 
 
 // SwapDigest implements signer.DigestStore.
 func (s *Store) SwapDigest(incarnation types.IncarnationID, expected, next types.Hash) error {
-	return s.writeBackend(func(ctx context.Context) error { return s.backend.swapDigest(ctx, incarnation, expected, next) })
+	return s.writeBackend(
+		func(ctx context.Context) error { return s.backend.swapDigest(ctx, incarnation, expected, next) },
+	)
 }
 
 // LoadHalt implements signer.DigestStore. A damaged record is empty, and not nil.

@@ -11,61 +11,101 @@ import (
 	"time"
 )
 
-const confirmationPollInterval = 20 * time.Millisecond
+// A confirmation is an empty file in the data directory, so only a user with access to the home can make one.
+// The node claims the request by a rename, and answers by another.
+const (
+	confirmationPollInterval = 20 * time.Millisecond
+	// confirmationAnswerTimeout bounds the wait between the two renames, in case the node dies.
+	confirmationAnswerTimeout = 5 * time.Second
 
-// LatestBlockSuffix follows the code in the requests of ConfirmLatestBlock, so that they confirm no intact disk.
-const LatestBlockSuffix = "-latest"
+	rollbackSuffix = "-despite-rollback"
+	claimSuffix    = "-claimed"
+)
 
-var confirmationCodePattern = regexp.MustCompile(`^[0-9a-f]{8}$`)
+// ConfirmationResult is a node's answer, and the suffix of its file.
+type ConfirmationResult string
 
-// LocateConfirmation returns the file that tells the process with code that its disk is intact.
-func (h *Home) LocateConfirmation(code string) string {
+// The answers.
+const (
+	ConfirmationAccepted   ConfirmationResult = "-accepted"
+	ConfirmationRolledBack ConfirmationResult = "-rolled-back"
+	ConfirmationRefused    ConfirmationResult = "-refused"
+)
+
+var (
+	confirmationCodePattern = regexp.MustCompile(`^[0-9a-f]{8}$`)
+	confirmationErrors      = map[ConfirmationResult]error{
+		ConfirmationAccepted: nil,
+		ConfirmationRefused:  errors.New("nothing was confirmed: the node has refused, and its log has the reason"),
+		ConfirmationRolledBack: errors.New("nothing was confirmed: the node knows that its disk was restored or damaged; " +
+			"confirm on another validator, or see --despite-rollback in 'marrow confirm-intact --help'"),
+	}
+)
+
+// locateConfirmation returns the request to the process with code.
+func (h *Home) locateConfirmation(code string) string {
 	return filepath.Join(h.DataDirectory(), "confirm-intact-"+code)
 }
 
-// LocateAcknowledgment returns the name to which the process with code moves the file of LocateConfirmation.
-func (h *Home) LocateAcknowledgment(code string) string {
-	return h.LocateConfirmation(code) + "-accepted"
+// ServeConfirmation calls confirm if a request to the process with code exists, and passes the result to its sender.
+func (h *Home) ServeConfirmation(code string, confirm func(acceptsRollback bool) ConfirmationResult) {
+	path := h.locateConfirmation(code)
+	for _, request := range []string{path, path + rollbackSuffix} {
+		if os.Rename(request, path+claimSuffix) == nil {
+			_ = os.Rename(path+claimSuffix, path+string(confirm(request != path))) // The sender reports a missing answer.
+			return
+		}
+	}
 }
 
-// ConfirmIntactDisk creates the file of LocateConfirmation, and waits until the running node
-// has renamed it. If ctx ends first, it withdraws the request.
-func (h *Home) ConfirmIntactDisk(ctx context.Context, code string) error {
-	return h.requestConfirmation(ctx, code, "")
-}
-
-// ConfirmLatestBlock is like ConfirmIntactDisk, and states that no block above the node's finalized height exists.
-func (h *Home) ConfirmLatestBlock(ctx context.Context, code string) error {
-	return h.requestConfirmation(ctx, code, LatestBlockSuffix)
-}
-
-func (h *Home) requestConfirmation(ctx context.Context, code, suffix string) error {
+// ConfirmIntactDisk tells the running process with code that its disk is intact, and waits for its answer. If ctx ends
+// first, it withdraws the request. Without acceptsRollback, a process that knows of a rollback refuses.
+func (h *Home) ConfirmIntactDisk(ctx context.Context, code string, acceptsRollback bool) error {
 	if !confirmationCodePattern.MatchString(code) {
 		return fmt.Errorf("confirmation code is %q, expected the 8 hexadecimal digits that 'marrow status' shows", code)
 	}
-	path, acknowledgment := h.LocateConfirmation(code+suffix), h.LocateAcknowledgment(code+suffix)
-	// An interrupted run can have left an acknowledgment.
-	if err := os.Remove(acknowledgment); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	path := h.locateConfirmation(code)
+	request := path
+	if acceptsRollback {
+		request += rollbackSuffix
 	}
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+	// An interrupted run can have left an answer.
+	for result := range confirmationErrors {
+		if err := os.Remove(path + string(result)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	file, err := os.OpenFile(request, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 	if err == nil {
 		err = file.Close()
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	for ctx.Err() == nil {
-		if _, err := os.Lstat(path); err != nil {
-			break
+	waitForRemoval(ctx, request)
+	if err := os.Remove(request); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmationAnswerTimeout)
+	defer cancel()
+	if !waitForRemoval(ctx, path+claimSuffix) {
+		return errors.New("the node has taken the request, but has not answered: 'marrow status' shows its standing")
+	}
+	for result, err := range confirmationErrors {
+		if os.Remove(path+string(result)) == nil {
+			return err
 		}
-		time.Sleep(confirmationPollInterval)
 	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return fmt.Errorf("nothing was confirmed: no node of home %s waits with confirmation code %s; "+
+		"each start has a new code, which 'marrow status' shows only while it is needed", h.Directory, code)
+}
+
+// waitForRemoval reports whether path has ceased to exist before the end of ctx.
+func waitForRemoval(ctx context.Context, path string) bool {
+	for ; ctx.Err() == nil; time.Sleep(confirmationPollInterval) {
+		if _, err := os.Lstat(path); err != nil {
+			return true
+		}
 	}
-	if err := os.Remove(acknowledgment); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return fmt.Errorf("nothing was confirmed: no node of home %s waits with confirmation code %s; each start has a new code, which 'marrow status' shows only while it is needed", h.Directory, code)
+	return false
 }

@@ -96,7 +96,10 @@ func (h *Home) ReadDigestStorePassword() (string, error) {
 		return "", nil
 	}
 	path := h.ResolvePath(h.Config.DigestStorePasswordFile)
-	password, err := ParseFile(path, func(data []byte) (string, error) { return strings.TrimRight(string(data), "\r\n"), nil })
+	password, err := ParseFile(
+		path,
+		func(data []byte) (string, error) { return strings.TrimRight(string(data), "\r\n"), nil },
+	)
 	if err = cmp.Or(err, checkPrivate(path)); err != nil {
 		return "", fmt.Errorf("digest_store_password_file: %w", err)
 	}
@@ -106,7 +109,8 @@ func (h *Home) ReadDigestStorePassword() (string, error) {
 // LocateDigestDirectory returns the configured directory. It refuses one that a backup of the home would contain.
 func (h *Home) LocateDigestDirectory() (string, error) {
 	directory := h.ResolvePath(h.Config.DigestStore)
-	if relative, err := filepath.Rel(resolveLinks(h.Directory), resolveLinks(directory)); err == nil && filepath.IsLocal(relative) {
+	if relative, err := filepath.Rel(resolveLinks(h.Directory), resolveLinks(directory)); err == nil &&
+		filepath.IsLocal(relative) {
 		return "", fmt.Errorf("digest_store %s is inside the home, so a restore would roll it back", directory)
 	}
 	return directory, nil

@@ -26,7 +26,8 @@ func TestInvalidDigestStoreIsRefusedWithoutQuotingIt(t *testing.T) {
 	} {
 		config := NewConfig()
 		config.DigestStore = value
-		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hunter2") {
+		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), expected) ||
+			strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("error for %q is %v, expected %q and no part of the value", value, err, expected)
 		}
 	}

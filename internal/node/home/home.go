@@ -1,5 +1,5 @@
 // Package home reads and creates a node's home: its configuration, genesis and
-// keys. Everything that a running node changes, except its trusted checkpoint and launch marker, is in
+// keys. Everything that a running node changes, except its trusted checkpoint, is in
 // the data subdirectory.
 package home
 
@@ -102,7 +102,7 @@ func Create(h *Home, passphrase string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(WritePrivateFile(h.ResolvePath(ConfigFile), config), h.WriteLaunchMarker())
+	return WritePrivateFile(h.ResolvePath(ConfigFile), config)
 }
 
 // HistoryDirectory is the history index's entry in a data directory.

@@ -3,6 +3,7 @@ package nodetest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"sync"
@@ -60,6 +61,33 @@ func (n *Network) StartNode(ctx context.Context, t *testing.T, index int, option
 		t.Logf("node %d returned %v", index, waitForExit())
 	})
 	return waitForExit
+}
+
+// WaitForState returns once the node at index is in the expected state.
+func (n *Network) WaitForState(t *testing.T, index int, expected client.State) {
+	t.Helper()
+	WaitUntil(t, func(ctx context.Context) error {
+		status, err := n.Clients[index].GetStatus(ctx)
+		if err == nil && status.State != expected {
+			return fmt.Errorf("node %d is %s, expected %s: %s", index, status.State, expected, status.WaitingReason)
+		}
+		return err
+	})
+}
+
+// ConfirmDisk acts as `marrow confirm-intact` once the node at index offers that.
+func (n *Network) ConfirmDisk(t *testing.T, index int) {
+	t.Helper()
+	WaitUntil(t, func(ctx context.Context) error {
+		status, err := n.Clients[index].GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if status.Fencing == nil || status.Fencing.ConfirmationCode == "" {
+			return fmt.Errorf("node %d is %s without a confirmation code: %s", index, status.State, status.WaitingReason)
+		}
+		return n.Homes[index].ConfirmIntactDisk(ctx, status.Fencing.ConfirmationCode, false)
+	})
 }
 
 // WaitUntil polls check until it returns nil, and fails the test after a timeout.

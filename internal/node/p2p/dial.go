@@ -60,8 +60,6 @@ func (d *dialer) authenticateInSlot(socket *socket, remote hello) error {
 		return errRedundant
 	}
 	d.handshakeCount.Add(1)
-	d.authenticatingCount.Add(1)
-	defer d.authenticatingCount.Add(-1)
 	return d.mesh.authenticateOutbound(socket, remote, 0)
 }
 

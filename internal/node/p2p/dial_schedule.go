@@ -73,8 +73,6 @@ type dialer struct {
 	wakeup                    chan struct{}
 	handshakeSlots            *semaphore.Weighted
 	dialCount, handshakeCount atomic.Uint64
-	// authenticatingCount is the number of TLS handshakes in progress with listed nodes.
-	authenticatingCount atomic.Int64
 
 	mutex sync.Mutex
 	// targets are in random order, so that nodes that start together dial different peers.

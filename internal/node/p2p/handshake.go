@@ -116,7 +116,6 @@ func (m *Mesh) openConnection(s session, receivedSequence uint64) error {
 	if err := s.socket.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	m.lastOpenedAt.Store(new(time.Now()))
 	c, previous, err := m.registerConnection(s, receivedSequence)
 	if err != nil {
 		return err

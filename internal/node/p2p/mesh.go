@@ -95,8 +95,6 @@ type Mesh struct {
 	needsSyncSources atomic.Bool
 	// acceptingSince is nil until the first SetDirectory call.
 	acceptingSince atomic.Pointer[time.Time]
-	// lastOpenedAt is nil until the first connection.
-	lastOpenedAt atomic.Pointer[time.Time]
 
 	mutex      sync.RWMutex
 	nodesByKey map[ed25519.PublicKey]types.NodeID

@@ -30,11 +30,8 @@ const (
 	// unlistedDialInterval separates the sessions with one instance at one address.
 	unlistedDialInterval    = 2 * time.Second
 	maxUnlistedMessageBytes = 8 << 20
-	// maxHelloWait and maxUnlistedWait bound how long dialers, which are not authorized, keep AwaitsUnlistedDial true.
-	maxHelloWait    = time.Second
+	// maxUnlistedWait is the time after a start in which sessions are queued.
 	maxUnlistedWait = unlistedSessionTimeout
-	// connectEventDelay lets the Handler process a new connection before AwaitsUnlistedDial becomes false.
-	connectEventDelay = 50 * time.Millisecond
 	// sessionQueuePollInterval is how often a queued session tries to start.
 	sessionQueuePollInterval = 50 * time.Millisecond
 )
@@ -73,29 +70,6 @@ func (u *unlistedHosts) removeHost(host string) {
 	delete(u.hosts, host)
 }
 
-// AwaitsUnlistedDial reports whether the mesh has accepted connections for less than minWait, or whether
-// an unlisted session or the handshake of a new connection is in progress, for at most maxUnlistedWait longer.
-func (m *Mesh) AwaitsUnlistedDial(minWait time.Duration) bool {
-	acceptingSince := m.acceptingSince.Load()
-	if acceptingSince == nil || time.Since(*acceptingSince) < minWait {
-		return true
-	}
-	if time.Since(*acceptingSince) >= minWait+maxUnlistedWait {
-		return false
-	}
-	if openedAt := m.lastOpenedAt.Load(); m.dialer.authenticatingCount.Load() > 0 || (openedAt != nil && time.Since(*openedAt) < connectEventDelay) {
-		return true
-	}
-	m.inbound.mutex.Lock()
-	defer m.inbound.mutex.Unlock()
-	return slices.ContainsFunc(m.inbound.pending, func(pending *inboundHandshake) bool {
-		if pending.claim == (identity{}) {
-			return time.Since(pending.acceptedAt) < maxHelloWait
-		}
-		return !m.isConnected(pending.claim)
-	})
-}
-
 func isUnlistedSession(stream *tls.Conn) bool {
 	return strings.HasPrefix(stream.ConnectionState().NegotiatedProtocol, unlistedProtocolPrefix)
 }
@@ -115,8 +89,8 @@ func (m *Mesh) beginUnlistedSession(socket *socket) (context.Context, context.Ca
 	return ctx, cancel, socket.SetDeadline(deadline)
 }
 
-// admitSession reports whether it has added the host of pending to unlistedHosts. Recovery may depend on any
-// dialer's answer, so within maxUnlistedWait of the start an unlisted dialer above the limits is queued, not refused.
+// admitSession reports whether it has added the host of pending to unlistedHosts. A restored node may learn of later
+// blocks from any dialer, so within maxUnlistedWait of the start an unlisted dialer above the limits is queued, not refused.
 func (m *Mesh) admitSession(pending *inboundHandshake) bool {
 	for {
 		_, isListed := m.findPeer(pending.claim)

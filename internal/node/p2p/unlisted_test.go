@@ -72,31 +72,7 @@ func TestUnlistedSessionsAreBounded(t *testing.T) {
 	}
 }
 
-func TestSilentDialerIsAwaitedForABoundedTime(t *testing.T) {
-	acceptor := startNode(t, 0)
-	if !acceptor.AwaitsUnlistedDial(0) {
-		t.Error("a mesh that accepts no connections yet awaits no dial")
-	}
-	acceptor.allowNodes(1)
-	if acceptor.AwaitsUnlistedDial(0) || !acceptor.AwaitsUnlistedDial(time.Hour) {
-		t.Error("without dialers, AwaitsUnlistedDial does not follow minWait")
-	}
-	pending := &inboundHandshake{acceptedAt: time.Now().Add(-maxHelloWait)}
-	if acceptor.inbound.addHandshake(pending, 1); acceptor.AwaitsUnlistedDial(0) {
-		t.Error("a dialer without a hello is awaited after maxHelloWait")
-	}
-	if acceptor.inbound.setClaim(pending, identity{Key: deriveKey(1).PublicKey()}); !acceptor.AwaitsUnlistedDial(0) {
-		t.Error("a listed dialer without a connection is not awaited")
-	}
-	if acceptor.inbound.setClaim(pending, identity{Key: deriveKey(9).PublicKey()}); !acceptor.AwaitsUnlistedDial(0) {
-		t.Error("an unlisted dialer is not awaited")
-	}
-	if acceptor.acceptingSince.Store(new(time.Now().Add(-maxUnlistedWait))); acceptor.AwaitsUnlistedDial(0) {
-		t.Error("an unlisted dialer is awaited after maxUnlistedWait")
-	}
-}
-
-// A refused dialer would offer its next session only after recovery's wait for dials.
+// A refused dialer would offer its next session only seconds later.
 func TestSessionAfterAStartWaitsForAnotherOfItsHost(t *testing.T) {
 	const host = "127.0.0.1"
 	responses := make(echoHandler, 1)
@@ -109,7 +85,7 @@ func TestSessionAfterAStartWaitsForAnotherOfItsHost(t *testing.T) {
 	for deadline := time.Now().Add(testTimeout); pending == nil && time.Now().Before(deadline); runtime.Gosched() {
 		pending = acceptor.inbound.findClaim(dialer.identity)
 	}
-	if time.Sleep(minUnlistedSessionTime); acceptor.inbound.findClaim(dialer.identity) != pending || !acceptor.AwaitsUnlistedDial(0) {
+	if time.Sleep(minUnlistedSessionTime); acceptor.inbound.findClaim(dialer.identity) != pending {
 		t.Fatal("the session does not wait for the other one of its host")
 	}
 	if len(responses) > 0 {

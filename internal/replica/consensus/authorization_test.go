@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/sim"
 	"marlowe.example/marrow/types"
@@ -220,66 +219,5 @@ func TestOnlyAQuorumOfAuthenticTimeoutsEndsAView(t *testing.T) {
 	}
 	if deliverTimeout(v.Hosts[3], v.Hosts[3]); v.victim.View() == view {
 		t.Error("three valid timeouts of four did not end the view")
-	}
-}
-
-// startIsolatedRecovery restarts the first validator, and returns the nonce
-// of its query, which reaches nobody.
-func startIsolatedRecovery(t *testing.T, stakes []uint64) (*sim.Script, *sim.Host, protocol.Nonce) {
-	t.Helper()
-	s := sim.NewScript(t, sim.Config{Stakes: stakes})
-	var query protocol.Query
-	s.Drop(func(m *sim.Message) bool { return m.Kind == wire.KindQuery && codec.Decode(m.Payload, &query) == nil })
-	s.Hosts[0].CutPower()
-	s.Hosts[0].Start()
-	s.RunFor(sim.Slot / 2)
-	return s, s.Hosts[0], query.Nonce
-}
-
-func TestFirstQueryNeedsAQuorumOfFreshReplies(t *testing.T) {
-	for name, test := range map[string]struct {
-		replierCount, currentCount int
-		nonceOffset                protocol.Nonce
-		isComplete                 bool
-	}{
-		"quorum":        {replierCount: 4, currentCount: 3, isComplete: true},
-		"no_quorum":     {replierCount: 3, currentCount: 3},
-		"another_nonce": {replierCount: 4, currentCount: 4, nonceOffset: 2},
-		"few_current":   {replierCount: 4, currentCount: 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s, victim, nonce := startIsolatedRecovery(t, sim.EqualStakes(7))
-			for index, replier := range s.Hosts[1 : 1+test.replierCount] {
-				reply := &protocol.QueryReply{Nonce: nonce + test.nonceOffset, IsCurrent: index < test.currentCount}
-				reply.Status.Finality.Justification = *victim.Replica().Chain.Finality()
-				s.Deliver(replier, wire.KindQueryReply, reply, victim)
-			}
-			if isComplete := !victim.HasRole(peers.RoleSyncing); isComplete != test.isComplete {
-				t.Errorf("the query is complete: %t, expected %t", isComplete, test.isComplete)
-			}
-		})
-	}
-}
-
-func TestDuplicateAnswersCountOnlyForTheCurrentNonce(t *testing.T) {
-	s, victim, nonce := startIsolatedRecovery(t, sim.EqualStakes(4))
-	for _, answered := range []protocol.Nonce{nonce + 2, nonce} {
-		for _, sender := range s.Hosts[1:3] {
-			s.Deliver(sender, wire.KindDuplicate, &answered, victim)
-		}
-		if isStandby := victim.HasRole(peers.RoleStandby); isStandby != (answered == nonce) {
-			t.Errorf("after answers for nonce %d of query %d, the validator is a standby: %t", answered, nonce, isStandby)
-		}
-	}
-}
-
-func TestValidatorSignsNothingBeforeItsFirstQueryIsComplete(t *testing.T) {
-	s, victim, _ := startIsolatedRecovery(t, sim.EqualStakes(4))
-	shareCount, timeoutCount := countMessages(s, victim, wire.KindShares), countMessages(s, victim, wire.KindTimeout)
-	s.WaitForBlocks(2, s.Hosts...)
-	s.DropLeaderMessages()
-	s.WaitForView(victim.View()+2, victim)
-	if *shareCount > 0 || *timeoutCount > 0 {
-		t.Errorf("the validator sent %d shares and %d timeouts, expected none", *shareCount, *timeoutCount)
 	}
 }

@@ -27,7 +27,7 @@ func (e *Engine) ConfirmIntactDisk(acceptsRollback bool) error {
 	if e.isFenced() {
 		e.incarnation.changeIdentity(func(fence *signer.Fence) { fence.ConfirmedEntries = e.listConfirmableEntries() })
 	} else {
-		e.confirmVersion4Disk()
+		e.version4.Confirm()
 	}
 	e.trigger.RunSoon()
 	return nil

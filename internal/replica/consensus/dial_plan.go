@@ -18,16 +18,9 @@ func (e *Engine) BuildDialPlan() wire.DialPlan {
 	for offset := range types.View(values.UrgentViewCount) {
 		plan.Urgent.Add(e.turn.FindLeader(e.turn.View + offset))
 	}
-	if e.ctx.IsLagging() {
-		e.recovery.RecordLag(e.ctx.Elapsed())
-	}
 	// Behind the checkpoint, the hubs of the own validator set may no longer exist.
 	if !e.IsBehindCheckpoint() && e.Peers.DefersDials() {
-		deferred := e.recovery.ListDeferredNodes()
-		if e.isFenced() {
-			deferred = e.listDeferredNodes()
-		}
-		plan.Deferred = deferred.Subtract(types.NewBitmap(e.Peers.SelfPeer().Node))
+		plan.Deferred = e.listDeferredNodes().Subtract(types.NewBitmap(e.Peers.SelfPeer().Node))
 	}
 	return plan
 }
@@ -48,6 +41,9 @@ type widening struct {
 
 // needsFurtherPeers reports whether the process waits for validators, or must tell its operator which ones are absent.
 func (e *Engine) needsFurtherPeers() bool {
+	if e.version4 != nil {
+		return e.version4.NeedsFurtherPeers()
+	}
 	if e.Peers.IsSyncing() {
 		return !e.Peers.IsQuorumResponsive()
 	}

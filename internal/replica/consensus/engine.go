@@ -1,10 +1,10 @@
 // Package consensus runs rules 2 to 14 of docs/protocol.md on the loop. The decisions
 // are made by state machines without effects, in the packages safety, pacemaker,
-// recovery and collector. This package gives them their events and performs their actions.
+// fencing and collector. This package gives them their events and performs their actions.
 package consensus
 
 import (
-	"time"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/base/codec"
@@ -55,16 +55,11 @@ type Dependencies struct {
 	GetCheckpointHeader func() *types.Header
 	// DurableHeight is a finalized height that the data directory has had before this start, or zero.
 	DurableHeight uint64
-	// IsDataCopied and HasLaunchMarker are those of replica.Config.
-	IsDataCopied, HasLaunchMarker bool
-	// GetBlockTimeLead returns how far block time was ahead of the clock at the tip's finalization, or zero.
-	GetBlockTimeLead func() time.Duration
-	// WasStandby reports whether the home has been that of a standby since it was last active.
-	WasStandby func() bool
+	// FS and StandbysPath are those of recovery.Dependencies.
+	FS           vfs.FS
+	StandbysPath string
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
-	// AwaitsUnlistedDial is that of recovery.Input.
-	AwaitsUnlistedDial func(minWait time.Duration) bool
 	// SignOperation returns the transaction of a validator's own operation. registry is the finalized one.
 	SignOperation func(registry *ledger.Registry, operation *types.Operation) []byte
 	// OnTurn is called on entering each view.
@@ -89,8 +84,6 @@ type core struct {
 	tip *ledger.Registry
 	// signerState is that after the last request that has returned.
 	signerState signer.State
-	// pairs is the result of listRegisteredPairs for the tip.
-	pairs types.Bitmap
 	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
 	// no step depends on the order of events, or runs inside another.
 	trigger *loop.Trigger
@@ -126,22 +119,14 @@ func (c *core) sendStatus(peer wire.Peer) {
 	}
 }
 
-// checkSenderInstance calls accept unless rule 14 prefers another instance of sender's key.
-func (c *core) checkSenderInstance(sender wire.Peer, nonce protocol.Nonce, accept func()) {
-	c.Peers.CheckInstance(sender, accept, func() {
-		if !c.isFenced() {
-			c.ctx.Send(sender, wire.KindDuplicate, codec.Encode(&nonce))
-		}
-	})
-}
-
 // Engine is one validator's or observer's consensus.
 type Engine struct {
 	*core
 
 	voter     *safety.Voter
 	pacemaker *pacemaker.Pacemaker
-	recovery  *recovery.Recovery
+	// version4 is nil from the first tip whose child has Rules.HasIncarnations.
+	version4 *recovery.Process
 
 	incarnation   *incarnation
 	storeMonitor  *storeMonitor
@@ -152,14 +137,11 @@ type Engine struct {
 	slots         *slotClock
 	storage       *storage
 
-	widening   widening
-	continuity continuity
-	// interruption is nil unless restartRecovery has begun the present first query.
-	interruption *interruption
+	widening widening
 }
 
-// New returns an engine that continues from what the signer had stored. Every start is
-// treated as a start from a stale disk. The caller connects the chain's and the
+// New returns an engine that continues from what the signer had stored.
+// The caller connects the chain's and the
 // pipeline's events to the Handle methods.
 func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
 	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
@@ -169,18 +151,18 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		core:          shared,
 		voter:         safety.NewVoter(),
 		pacemaker:     pacemaker.New(&ctx.Tuning().Views, shared.Peers),
-		recovery:      recovery.New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), shared.Peers),
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
-		storage:       &storage{core: shared, unansweredQueries: map[wire.Peer]protocol.Nonce{}, latestQueries: map[types.NodeID]deferredQuery{}},
+		storage:       &storage{core: shared},
 	}
 	e.collection = &collection{core: shared, pending: e.pending}
 	e.incarnation = newIncarnation(shared, e.storage)
 	e.storeMonitor = &storeMonitor{incarnation: e.incarnation}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage, incarnation: e.incarnation}
 	e.trigger = loop.NewTrigger(ctx, e.advance)
-	if err := e.storage.restoreStatus(stored); err != nil {
+	lastSignedView, err := e.storage.restoreStatus(stored)
+	if err != nil {
 		return nil, err
 	}
 	ctx.HandlePayload(wire.KindProposal, e.handleProposal)
@@ -191,24 +173,15 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
 	loop.Handle(ctx, wire.KindSubscribe, e.subscriptions.handleSubscription)
 	loop.Handle(ctx, wire.KindIncarnation, e.incarnation.handleNotice)
-	loop.Handle(ctx, wire.KindQuery, e.handleQuery)
-	loop.Handle(ctx, wire.KindQueryReply, e.handleQueryReply)
-	loop.Handle(ctx, wire.KindDuplicate, e.handleDuplicate)
-	return e, nil
+	return e, e.openVersion4(stored.IsCurrent && !e.storage.isRolledBack, lastSignedView)
 }
 
 // Start enters the stored view and, unless an earlier process has halted, begins
-// recovery. It must precede any message.
+// to catch up. It must precede any message.
 func (e *Engine) Start(isHalted bool) {
 	e.recordTip()
-	// The other instance of a pair may have signed since this disk's digest was written.
-	self, isRegistered := e.Peers.Self()
-	if isPaired := isRegistered && e.pairs.Has(self); e.storage.isRolledBack || (isPaired && e.storage.isCurrent) {
-		e.storage.digestCheck = nil
-		e.storage.setCurrent(false)
-	}
-	if e.isFenced() {
-		e.endVersion4()
+	if e.version4 != nil {
+		e.version4.Start()
 	}
 	e.enterProvenView()
 	if isHalted {
@@ -229,7 +202,9 @@ func (e *Engine) HandleTick() {
 
 // Halt stops signing and settling for good (rule 25).
 func (e *Engine) Halt() {
-	e.Chain.Halt()
+	if e.Chain.Halt(); e.version4 != nil {
+		e.version4.Halt()
+	}
 	e.setRole(peers.RoleHalted)
 }
 
@@ -238,13 +213,12 @@ func (e *Engine) HandleChainChange() { e.trigger.RunSoon() }
 
 // advance takes every step that the current state allows.
 func (e *Engine) advance() {
-	e.checkContinuity()
+	if e.version4 != nil {
+		e.version4.CheckContinuity()
+	}
 	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
 		e.status.SetFinality(finality, e.Chain.HasExecutedBlock)
-		wasFenced := e.isFenced()
-		if e.recordTip(); e.isFenced() && !wasFenced {
-			e.endVersion4()
-		}
+		e.recordTip()
 	}
 	e.enterProvenView()
 	if e.Peers.Role() == peers.RoleHalted {
@@ -270,11 +244,13 @@ func (e *Engine) advance() {
 func (e *Engine) advanceRole() {
 	switch {
 	case e.IsBehindCheckpoint():
-	case !e.isFenced():
-		e.advanceRecovery()
+	case e.version4 != nil:
+		e.version4.Advance()
 	default:
-		e.setRole(e.incarnation.advance(e.getProvenHeight()))
-		e.subscriptions.requestProofsIfSyncing()
+		provenHeight := e.getProvenHeight()
+		if e.setRole(e.incarnation.advance(provenHeight)); e.Peers.IsSyncing() && provenHeight == 0 {
+			e.subscriptions.requestProofs()
+		}
 	}
 }
 
@@ -289,18 +265,45 @@ func (e *Engine) setRole(role peers.Role) {
 	if previous.CanVote() && (role == peers.RoleSyncing || role == peers.RoleStandby) {
 		e.voter = safety.NewVoter() // signBallot drops the signatures that the old one awaits.
 	}
-	if !e.isFenced() {
-		e.setVersion4Role(role)
-	} else if role == peers.RoleActive {
-		e.storage.isRolledBack = false
-	}
+	e.storage.isRolledBack = e.storage.isRolledBack && role != peers.RoleActive
 	e.updateSelfDiagnosis()
 	e.Peers.SetRole(role)
 	if e.incarnation.censusExpiresAt = 0; role == peers.RoleStandby {
-		e.subscriptions.subscribeToPeers()
+		e.subscriptions.subscribeToPeers(subscriptionPeerCount)
 	}
 	e.OnRole()
 	e.trigger.RunSoon()
+}
+
+// updateSelfDiagnosis tells peers whether the process is slow.
+func (e *Engine) updateSelfDiagnosis() {
+	e.Peers.SetSlow(e.storage.isSlow() || e.storage.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
+}
+
+// getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
+func (e *Engine) getProvenHeight() uint64 {
+	return e.findMissingHeight(e.pending.provenHeader, e.GetSyncedHeader())
+}
+
+// HandleLaterFinality takes a verified finality proof above the tip from a node that is no peer. A process that
+// is not active stores it, and signs nothing until it has that block, also after a restart.
+func (e *Engine) HandleLaterFinality(finality *types.Justification) {
+	proof := &protocol.Proof{Justification: *finality}
+	e.pending.recordFinality(proof)
+	isRecovering := e.Peers.Role() == peers.RoleSyncing || e.Peers.Role() == peers.RoleRecovering
+	if s := e.storage; isRecovering && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
+		s.lostProofs = append(s.lostProofs[max(len(s.lostProofs)+1-maxLostProofs, 0):], proof)
+		s.storeAndSign(signer.Request{}, nil)
+	}
+}
+
+// checkSenderInstance calls accept if sender is the instance of its key that this process prefers (rule 14).
+func (e *Engine) checkSenderInstance(sender wire.Peer, accept func()) {
+	if e.version4 != nil {
+		e.version4.CheckSender(sender, 0, accept)
+	} else {
+		e.Peers.CheckInstance(sender, accept, func() {})
+	}
 }
 
 // finishMessage continues with a message that has waited for its proofs.
@@ -312,12 +315,8 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 		e.finishPermit(resolved, message)
 	case *protocol.Timeout:
 		e.countTimeout(resolved.sender.Node, message)
-	case *protocol.Query:
-		if !e.isFenced() {
-			e.storage.answerQuery(resolved.sender, message)
-		}
-	case *protocol.QueryReply:
-		e.recovery.FinishReply(resolved.sender, message, resolved.isAdopted)
+	case adoptionCallback:
+		message(resolved.isAdopted)
 	}
 }
 
@@ -328,12 +327,9 @@ func (e *Engine) recordTip() {
 	if isListed {
 		e.Peers.SetSelf(node.ID)
 	}
-	validator := registry.FindValidator(node.ID)
-	e.limitDigest(isListed && validator != nil && e.Signer.HasKey(validator.Key))
-	e.storage.isCurrentObserver = e.storage.isCurrentObserver && e.isOnlyHostOfJoiningKey()
-	e.pairs = listRegisteredPairs(registry)
 	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
 	e.Peers.SetRules(e.Chain.Finality().Header.Rules())
+	e.advanceVersion4Tip()
 	e.incarnation.handleTip()
 	e.pacemaker.RecordFinality(e.ctx.Elapsed())
 }
@@ -345,7 +341,9 @@ func (e *Engine) enterProvenView() {
 	if view <= e.turn.View {
 		return
 	}
-	e.checkMissedViews(view)
+	if e.version4 != nil {
+		e.version4.CheckMissedViews(view)
+	}
 	leaders := schedule.New(e.ctx.DrawSeed, e.Chain.Registry())
 	assert.That(view.Era() == leaders.Set.Era(), "view %d is not in the tip's era %d", view, leaders.Set.Era())
 	_, sealDelay := e.slots.planSlot()
@@ -361,7 +359,6 @@ func (e *Engine) enterProvenView() {
 	}
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
 	e.pacemaker.EnterView(now, e.turn)
-	e.allowForSecondQuery()
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsInViewWindow)
 	e.collection.enterView()
 	e.leader.enterView()

@@ -30,6 +30,10 @@ type incarnation struct {
 	// request is the operation of notice.Registration, or nil. The first of the present requests had firstRequestHeight.
 	request            *types.Operation
 	firstRequestHeight uint64
+	// displacedCount counts how often an instance that this one cannot reach has replaced it. The next request
+	// waits until requestHeight, so that the two do not use up their registrations.
+	registeredID                  types.IncarnationID
+	displacedCount, requestHeight uint64
 	// ableAt is when the process last had what it needs to vote.
 	ableAt time.Duration
 
@@ -184,7 +188,8 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 	mustYield := false
 	if self := i.describeSelf(); self.Notice != nil {
 		mustYield = i.compareInstances(self, provenHeight)
-		i.updateRequest(i.catchUp.IsDone && !mustYield)
+		i.recordDisplacement(mustYield)
+		i.updateRequest(i.catchUp.IsDone && !mustYield && i.tip.Height >= i.requestHeight)
 		i.broadcastNotice()
 	}
 	switch {
@@ -243,6 +248,23 @@ func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64
 	return decision.MustYield
 }
 
+// recordDisplacement delays the next request of an incarnation that has lost its registration to another.
+func (i *incarnation) recordDisplacement(mustYield bool) {
+	const maxDisplacedCount = 5
+	switch own := i.signerState.ID; {
+	case i.IsRegistered():
+		i.registeredID = own
+	case mustYield:
+		i.registeredID, i.displacedCount, i.requestHeight = types.IncarnationID{}, 0, 0
+	case i.registeredID == own:
+		// The first time can be a late registration of an earlier incarnation of this disk.
+		if i.displacedCount > 0 {
+			i.requestHeight = i.tip.Height + i.ctx.Tuning().Fencing.OmittedBlockCount<<(2*i.displacedCount)
+		}
+		i.registeredID, i.displacedCount = types.IncarnationID{}, min(i.displacedCount+1, maxDisplacedCount)
+	}
+}
+
 // updateRequest keeps a valid registration in the notice while the ledger lacks the own incarnation.
 func (i *incarnation) updateRequest(mayRequest bool) {
 	validator, rules := i.findOwnValidator(), i.tip.NextVersion().Rules()
@@ -282,7 +304,8 @@ func (i *incarnation) broadcastNotice() {
 
 // isOmitted reports whether leaders keep omitting the registration of a candidate.
 func (i *incarnation) isOmitted() bool {
-	return i.request != nil && !i.IsRegistered() && i.tip.Height >= i.firstRequestHeight+i.ctx.Tuning().Fencing.OmittedBlockCount
+	isOverdue := i.request != nil && i.tip.Height >= i.firstRequestHeight+i.ctx.Tuning().Fencing.OmittedBlockCount
+	return !i.IsRegistered() && (isOverdue || i.tip.Height < i.requestHeight)
 }
 
 // getCensus returns a recent census of the validators.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/safety"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
@@ -26,7 +25,7 @@ const (
 type pendingMessage struct {
 	sender wire.Peer
 	// content is nil if nothing remains to be done with the message afterwards.
-	content codec.Value
+	content any
 	// isRequest marks a proof that a signature will rest on. It is verified, and its
 	// block executed, even if the own proofs are higher.
 	isRequest      bool
@@ -77,7 +76,7 @@ func (q *pendingProofs) handleStatus(sender wire.Peer, status *protocol.Status) 
 }
 
 // addStatus adopts all of a peer's proofs. Unless content is nil, advance returns it afterwards.
-func (q *pendingProofs) addStatus(sender wire.Peer, status *protocol.Status, content codec.Value) {
+func (q *pendingProofs) addStatus(sender wire.Peer, status *protocol.Status, content any) {
 	q.Peers.SetHeight(sender, status.Finality.Header.Height)
 	q.ObserveFinality(sender, &status.Finality.Justification)
 	var parts []*pendingProof

@@ -19,7 +19,7 @@ const (
 type subscriptions struct {
 	*core
 	subscribers []subscriber
-	// requestAt is the earliest time of the next request of requestProofsIfSyncing.
+	// requestAt is the earliest time of the next request of requestProofs.
 	requestAt time.Duration
 }
 
@@ -36,21 +36,21 @@ func (s *subscriptions) exchangeStatus() {
 		s.sendStatus(peer)
 	}
 	if role := s.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
-		s.subscribeToPeers()
+		s.subscribeToPeers(subscriptionPeerCount)
 	}
 }
 
-// requestProofsIfSyncing finds the latest view and block for a process that catches up.
-func (s *subscriptions) requestProofsIfSyncing() {
-	if now := s.ctx.Elapsed(); s.Peers.IsSyncing() && now >= s.requestAt {
+// requestProofs asks one further peer at a time for the latest view and block, while the process catches up.
+func (s *subscriptions) requestProofs() {
+	if now := s.ctx.Elapsed(); now >= s.requestAt {
 		s.requestAt = now + s.ctx.Tuning().Fencing.SubscriptionInterval
-		s.subscribeToPeers()
+		s.subscribeToPeers(1)
 	}
 }
 
-func (s *subscriptions) subscribeToPeers() {
+func (s *subscriptions) subscribeToPeers(peerCount int) {
 	payload := codec.Encode(&protocol.Subscription{View: s.turn.View})
-	for _, peer := range s.Peers.SampleLive(subscriptionPeerCount) {
+	for _, peer := range s.Peers.SampleLive(peerCount) {
 		s.ctx.Send(peer, wire.KindSubscribe, payload)
 	}
 }

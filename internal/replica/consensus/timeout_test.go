@@ -68,7 +68,7 @@ func BenchmarkFinalityGaps(b *testing.B) {
 	}
 }
 
-func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
+func TestRestartedValidatorsAreActiveAtOnceAndLoseNoView(t *testing.T) {
 	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7)})
 	view := s.Hosts[0].View()
 	restarted := s.ListOthers(s.FindLeader(view), s.FindLeader(view+1))[:3]
@@ -76,13 +76,13 @@ func TestViewsThatNeedRestartedValidatorsEndAtOnce(t *testing.T) {
 		h.Kill()
 		h.Start()
 	}
-	// One of them completes the quorum. The views that the last one skips then have their usual duration.
 	s.WaitWithin(sim.Slot/2, "recovery", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(restarted), func(h *sim.Host) bool { return h.HasRole(peers.RoleActive) })) <= 1
-	})
-	s.WaitWithin(3*sim.Slot, "recovery of the last validator", func() bool {
 		return !slices.ContainsFunc(restarted, func(h *sim.Host) bool { return !h.HasRole(peers.RoleActive) })
 	})
+	height := s.Height()
+	if s.WaitForBlocks(3, s.Hosts...); uint64(s.Hosts[0].View()-view) != s.Hosts[0].Height()-height {
+		t.Errorf("%d views gave %d blocks, expected one each", s.Hosts[0].View()-view, s.Hosts[0].Height()-height)
+	}
 }
 
 // The returning validator's tip gives another schedule, and the quorum needs it at once.

@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/safety"
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -51,14 +50,14 @@ func (e *Engine) refuseView(view types.View, reason string) {
 }
 
 func (e *Engine) advancePacemaker() {
-	role, view := e.Peers.Role(), e.turn.View
-	if !role.CanVote() {
+	view := e.turn.View
+	if !e.Peers.Role().CanVote() {
 		return
 	}
+	mustSkip := view == types.FirstView(view.Era()) || (e.version4 != nil && (e.version4.MustSkip(view) || e.version4.IsViewBlocked()))
 	actions := e.pacemaker.Advance(pacemaker.Input{
-		Now: e.ctx.Elapsed(), IsActive: role == peers.RoleActive || e.isFenced(), IsLeader: e.Peers.IsSelf(e.turn.Leader),
-		MustSkip: e.recovery.MustSkip(view), IsProposalOutdated: e.isProposalOutdated(), Lag: e.ctx.GetLag(),
-		CertificateCount: e.countPendingCertificates(), Signers: e.listOwnProposalSigners(), MayLackPermit: e.incarnation.mayLackPermit(),
+		Now: e.ctx.Elapsed(), MustSkip: mustSkip, MayLackPermit: e.incarnation.mayLackPermit(),
+		IsProposalOutdated: e.isProposalOutdated(), CertificateCount: e.countPendingCertificates(), Lag: e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -101,14 +100,6 @@ func (e *Engine) isProposalOutdated() bool {
 	return proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound())
 }
 
-// listOwnProposalSigners returns pacemaker.Input.Signers.
-func (e *Engine) listOwnProposalSigners() types.Bitmap {
-	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil && e.Peers.IsSelf(e.turn.Leader) {
-		return e.collection.tallies.ListIncompleteSigners(proposal.Link())
-	}
-	return nil
-}
-
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 	timeout := &protocol.Timeout{Share: *actions.Share, Status: *e.status.Content()}
 	payload := codec.Encode(timeout)
@@ -122,7 +113,7 @@ func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 }
 
 func (e *Engine) handleTimeout(sender wire.Peer, timeout *protocol.Timeout) {
-	e.checkSenderInstance(sender, 0, func() {
+	e.checkSenderInstance(sender, func() {
 		view := timeout.Status.GetView()
 		if view > e.turn.View {
 			e.pending.addStatus(sender, &timeout.Status, timeout)
@@ -139,10 +130,6 @@ func (e *Engine) countTimeout(node types.NodeID, timeout *protocol.Timeout) {
 	view := timeout.Status.GetView()
 	if view != e.turn.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
 		return
-	}
-	if node == e.turn.Leader {
-		e.pacemaker.HandleLeaderTimeout()
-		e.trigger.RunSoon()
 	}
 	e.collection.addTimeout(node, &timeout.Share)
 }

@@ -16,8 +16,8 @@ import (
 
 // isUsableView reports whether the validator may propose or approve at all in the current view (rule 10).
 func (e *Engine) isUsableView() bool {
-	if !e.isFenced() {
-		return e.Peers.Role() == peers.RoleActive && !e.recovery.MustSkip(e.turn.View)
+	if e.version4 != nil {
+		return e.Peers.Role() == peers.RoleActive && !e.version4.MustSkip(e.turn.View)
 	}
 	return e.Peers.Role().CanVote() && e.turn.View != types.FirstView(e.turn.View.Era())
 }
@@ -84,7 +84,7 @@ func (e *Engine) handleProposal(sender wire.Peer, payload []byte) error {
 	}
 	proposal, err := e.newVerifier().VerifyProposal(message)
 	if err == nil {
-		e.checkSenderInstance(sender, 0, func() { e.acceptProposal(sender, proposal) })
+		e.checkSenderInstance(sender, func() { e.acceptProposal(sender, proposal) })
 	}
 	return err
 }
@@ -189,11 +189,16 @@ func (e *Engine) assertSignable(ballot safety.Ballot) {
 
 func (e *Engine) signBallot(ballot safety.Request) {
 	e.assertSignable(ballot.Ballot)
-	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, ApprovalFloor: e.recovery.GetApprovalFloor()}
-	request.Fence = e.buildApprovalFence(ballot.Terms)
+	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, Fence: e.buildApprovalFence(ballot.Terms)}
+	if e.version4 != nil {
+		request.ApprovalFloor = e.version4.GetApprovalFloor()
+	}
 	voter := e.voter
 	e.storage.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
-		if e.checkContinuity(); e.voter != voter {
+		if e.version4 != nil {
+			e.version4.CheckContinuity()
+		}
+		if e.voter != voter {
 			return // Another instance may have taken over since the decision to sign.
 		}
 		signatures := safety.Signatures{Vote: response.Vote, Approval: response.Approval, IsCandidate: response.IsCandidate}
@@ -233,6 +238,6 @@ func (e *Engine) handleShares(sender wire.Peer, shares *protocol.Shares) {
 	}
 	e.collection.observeVote(sender, shares)
 	if sender.Node == shares.Validator {
-		e.checkSenderInstance(sender, 0, func() { e.collection.addShares(shares) })
+		e.checkSenderInstance(sender, func() { e.collection.addShares(shares) })
 	}
 }

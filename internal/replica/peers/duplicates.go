@@ -88,19 +88,6 @@ func (t *Table) IsQuorumResponsive() bool {
 	return false
 }
 
-// HasReadyStandby reports whether another instance of the own key is a standby that is not slow.
-func (t *Table) HasReadyStandby() bool {
-	return t.isRegistered && slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool { return other.role == RoleStandby && !other.isSlow })
-}
-
-// HasPrecedingInstance reports whether a connected instance of the own key has precedence over this process, which
-// is not active. An active instance precedes one with RoleRecovering, and that one the rest. The lower ID breaks a tie.
-func (t *Table) HasPrecedingInstance() bool {
-	return slices.ContainsFunc(t.instances[t.self.Node], func(other *instance) bool {
-		return other.role == RoleActive || (other.role == RoleRecovering && (t.role != RoleRecovering || other.peer.Instance < t.self.Instance))
-	})
-}
-
 // ProbeOwnInstances probes each other instance of the own key once per probe timeout, and disconnects the silent ones.
 // It returns an upper bound on the time since each remaining instance last stated its role.
 func (t *Table) ProbeOwnInstances() (maxRoleAge time.Duration) {
@@ -165,58 +152,4 @@ func (t *Table) ListDuplicated() types.Bitmap {
 		}
 	}
 	return duplicated
-}
-
-// standbyRetentionBlocks is counted in finalized blocks, so the side of a partition that finalizes nothing forgets no standby.
-const standbyRetentionBlocks = 64
-
-// TrackStandbys adds the recent standbys of an earlier process, and calls onChange whenever ListRecentStandbys changes.
-func (t *Table) TrackStandbys(stored types.Bitmap, onChange func(types.Bitmap)) {
-	for node := range stored.All() {
-		t.standbyHeights[node] = t.followedBlockCount
-	}
-	t.onStandbysChange = onChange
-}
-
-func (t *Table) reportStandbysChange(previousCount int) {
-	if len(t.standbyHeights) != previousCount && t.onStandbysChange != nil {
-		t.onStandbysChange(t.ListRecentStandbys())
-	}
-}
-
-func (t *Table) recordStandby(node types.NodeID, role Role) {
-	if role == RoleStandby && node < types.FirstObserverID {
-		previousCount := len(t.standbyHeights)
-		t.standbyHeights[node] = t.followedBlockCount
-		t.reportStandbysChange(previousCount)
-	}
-}
-
-// updateStandbyHeights runs for each new finalized height. It ignores the blocks of a sync, because
-// the process could not see a standby while those were finalized.
-func (t *Table) updateStandbyHeights() {
-	interval := t.ctx.Elapsed() - t.finalizedAt
-	if t.finalizedAt += interval; t.role == RoleSyncing || interval < t.ctx.Slot/2 {
-		return
-	}
-	t.followedBlockCount++
-	t.recordStandby(t.self.Node, t.role)
-	previousCount := len(t.standbyHeights)
-	for node := range t.standbyHeights {
-		for _, other := range t.instances[node] {
-			t.recordStandby(node, other.role)
-		}
-		if t.standbyHeights[node]+standbyRetentionBlocks < t.followedBlockCount {
-			delete(t.standbyHeights, node)
-		}
-	}
-	t.reportStandbysChange(previousCount)
-}
-
-// ListRecentStandbys returns the keys that have had a standby, connected or this process, within standbyRetentionBlocks.
-func (t *Table) ListRecentStandbys() (nodes types.Bitmap) {
-	for node := range t.standbyHeights {
-		nodes.Add(node)
-	}
-	return nodes
 }

@@ -44,19 +44,6 @@ func (t *Table) SortInstances(node types.NodeID) {
 	t.updatePreferred(node)
 }
 
-// RankByRole prefers an active instance, then one that is not slow and votes, then one that is not slow.
-func RankByRole(role Role, isSlow bool) int {
-	switch {
-	case role == RoleActive:
-		return 0
-	case !isSlow && role == RoleRecovering:
-		return 1
-	case !isSlow:
-		return 2
-	}
-	return 3
-}
-
 func (t *Table) describeInstance(source *instance) Instance {
 	return Instance{
 		Peer: source.peer, Role: source.role, Height: source.height,

@@ -2,7 +2,6 @@ package peers
 
 import (
 	"fmt"
-	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -18,7 +17,7 @@ type presence struct {
 	// isDialing says that the sender may lack connections to validators that are no hubs.
 	isDialing bool
 	landmark  Landmark
-	// lastSkippedView is the last view in which the sender cannot approve (rule 13.2).
+	// lastSkippedView is the last view in which the sender cannot approve, under protocol version 4.
 	lastSkippedView types.View
 	// probe is a nonce if the sender expects an answer, and otherwise zero.
 	probe uint64
@@ -58,7 +57,6 @@ func (t *Table) SetRole(role Role) {
 		return
 	}
 	t.role = role
-	t.recordStandby(t.self.Node, role)
 	t.selectLandmark()
 	t.announcePresence()
 }
@@ -68,26 +66,6 @@ func (t *Table) announcePresence() {
 	for _, recipient := range t.connected {
 		t.ctx.Send(recipient.peer, wire.KindPresence, payload)
 	}
-}
-
-// SetLastSkippedView records the last view in which the process cannot approve. Peers
-// learn it with the next role.
-func (t *Table) SetLastSkippedView(view types.View) { t.lastSkippedView = view }
-
-// ListSkipping returns the other validators that say that they cannot approve in view.
-func (t *Table) ListSkipping(view types.View) (skipping types.Bitmap) {
-	if view > t.maxSkippedView {
-		return nil
-	}
-	for _, candidate := range t.connected {
-		if view > candidate.lastSkippedView {
-			continue
-		}
-		if node := candidate.peer.Node; t.set.Find(node) != nil && t.findPreferred(node) == candidate && !t.IsSelf(node) {
-			skipping.Add(node)
-		}
-	}
-	return skipping
 }
 
 // SetSlow records whether the process cannot keep up with the network. Peers learn
@@ -102,7 +80,6 @@ func (t *Table) SetSlow(isSlow bool) {
 
 func (t *Table) recordPresence(sender *instance, message *presence) {
 	sender.role, sender.isSlow, sender.lastSkippedView = message.role, message.isSlow, message.lastSkippedView
-	t.recordStandby(sender.peer.Node, sender.role)
 	sender.landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
 	t.maxSkippedView = max(t.maxSkippedView, message.lastSkippedView)
 	t.recordHeight(sender, message.height)
@@ -136,15 +113,4 @@ func (t *Table) IsActive(node types.NodeID) bool {
 func (t *Table) IsNetworkRecovering() bool {
 	recovering := t.listConnectedValidators(func(other *instance) bool { return other.role <= RoleRecovering })
 	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(recovering...)))
-}
-
-// IsNetworkActive reports whether connected validators with over a third of the stake say that they are active.
-func (t *Table) IsNetworkActive() bool { return t.set.ExceedsThird(t.sumActiveStake()) }
-
-// HasActiveMajority is like IsNetworkActive, for over half of the stake.
-func (t *Table) HasActiveMajority() bool { return t.sumActiveStake() > t.set.TotalStake()/2 }
-
-func (t *Table) sumActiveStake() uint64 {
-	active := slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsActive(node) })
-	return t.set.SumStake(types.NewBitmap(active...))
 }

@@ -18,9 +18,9 @@ type Role uint8
 
 // The roles. The values are part of the peer protocol.
 const (
-	// RoleSyncing has not completed the first recovery query, and signs nothing.
+	// RoleSyncing has not caught up with a quorum, and signs nothing.
 	RoleSyncing Role = iota
-	// RoleRecovering votes and times out, but neither proposes nor approves.
+	// RoleRecovering is that of a candidate (rule 13), and RoleActive that of a registered or confirmed process.
 	RoleRecovering
 	RoleActive
 	RoleStandby
@@ -84,12 +84,6 @@ type Table struct {
 	// answered has those of connected that have answered a probe within DistanceLifetime.
 	answered []*instance
 	estimate networkEstimate
-	// standbyHeights has, for each key, followedBlockCount when a standby of it was last known to be connected.
-	standbyHeights   map[types.NodeID]uint64
-	onStandbysChange func(types.Bitmap)
-	// followedBlockCount counts the blocks that the process has finalized outside a sync. finalizedAt is the last call of SetFinalized.
-	followedBlockCount uint64
-	finalizedAt        time.Duration
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
@@ -102,7 +96,7 @@ type Table struct {
 func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
-		instances: map[types.NodeID][]*instance{}, standbyHeights: map[types.NodeID]uint64{}, rules: types.MinLiveProtocolVersion.Rules(),
+		instances: map[types.NodeID][]*instance{}, rules: types.MinLiveProtocolVersion.Rules(),
 	}
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
@@ -131,7 +125,6 @@ func (t *Table) IsOwnInstance(peer wire.Peer) bool { return peer == t.self }
 // SetFinalized records the finalized height and the set that votes after it.
 func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 	t.height = height
-	t.updateStandbyHeights()
 	if t.set != set {
 		t.set, t.byStake = set, SortByStake(set)
 		t.selectHubs()
@@ -314,11 +307,6 @@ func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []by
 			}
 		}
 	}
-}
-
-// HasUnknownHeight reports whether a connected instance has sent no presence yet.
-func (t *Table) HasUnknownHeight() bool {
-	return slices.ContainsFunc(t.connected, func(candidate *instance) bool { return candidate.heardAt == 0 })
 }
 
 // FindMaxHeight returns the highest finalized height that any peer claims.

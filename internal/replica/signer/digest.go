@@ -19,7 +19,7 @@ import (
 const digestVersion = 2
 
 // Digest locates a hash of the stored record on a file system that a reboot
-// clears and a restore does not touch (rule 12). The zero value keeps none.
+// clears and a restore does not touch (rule V2). The zero value keeps none.
 type Digest struct {
 	FS   vfs.FS
 	Path string

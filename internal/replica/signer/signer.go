@@ -98,13 +98,6 @@ func Open(config Config) (*Signer, Stored, error) {
 // Close releases the watermark file.
 func (s *Signer) Close() error { return s.file.Close() }
 
-// GetSequence returns the sequence number of the durable watermarks, or the storage error after which it is unknown.
-func (s *Signer) GetSequence() (uint64, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.file.GetSequence(), s.err
-}
-
 // Request asks for any of three signatures. A zero link or view asks for none.
 type Request struct {
 	// Proofs are stored with the watermarks.

@@ -7,7 +7,7 @@ type Fencing struct {
 	// ClaimTimeout is how long a process that has the blocks of a quorum waits for the proof of a higher claim.
 	// A registered process needs no quorum after it.
 	ClaimTimeout time.Duration
-	// SubscriptionInterval is how often a process that catches up asks a few peers for their proofs.
+	// SubscriptionInterval is how often a process that catches up asks a further peer for its proofs.
 	SubscriptionInterval time.Duration
 	// MaxLagBlocks is how far a process that follows the network can be behind a proof that it has verified.
 	MaxLagBlocks uint64

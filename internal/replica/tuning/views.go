@@ -35,9 +35,6 @@ type Views struct {
 	// A view with an outdated proposal has unscaled limits, also after MaxOptionalViewChanges, except
 	// for one of FullLimitViewInterval views while such views repeat.
 	FullLimitViewInterval uint64
-	// After RecoveryViewChanges without finality, those views also no longer end because they seem to
-	// need validators that skip them. One recovery takes two.
-	RecoveryViewChanges int
 	// From UnpacedCertificates on one block, each further one postpones timeouts, by IdleLimit and twice as
 	// long per CertificatesPerDoubling. The block then never reaches types.MaxCertificatesPerBlock.
 	UnpacedCertificates, CertificatesPerDoubling int
@@ -99,7 +96,6 @@ func newViews(slot time.Duration) Views {
 		OverloadScale:          2,
 		MaxOptionalViewChanges: 8,
 		FullLimitViewInterval:  4,
-		RecoveryViewChanges:    8,
 
 		UnpacedCertificates:     types.MaxCertificatesPerBlock / 2,
 		CertificatesPerDoubling: 16,

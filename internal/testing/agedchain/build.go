@@ -14,7 +14,6 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/ledger"
-	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -132,7 +131,7 @@ func (b *devnetBuilder) buildChain(ctx context.Context) (err error) {
 	if b.index, err = openIndex(vfs.Default, b.homes[0], b.Store, b.Ledger); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.index.Close(), node.StoreDataIdentity(vfs.Default, b.homes[0])) }()
+	defer func() { err = errors.Join(err, b.index.Close()) }()
 	if err := b.generateIDs(); err != nil {
 		return err
 	}

@@ -108,10 +108,16 @@ func (b *Builder) ReplaceValidator(leaving types.NodeID, memberIndex int, addres
 		ID: fmt.Sprint("register-", joined), Kind: types.OperationRegisterValidator, FromNumber: 1, Amount: registry.Validators[leaving].Bonded,
 		ValidatorKey: signer.PublicKey(), ProofOfPossession: signer.ProvePossession(), TransportKey: transportKey.PublicKey(), Addresses: addresses,
 	}
-	b.StoreBlock(
+	batches := [][]byte{
 		b.signForMember(memberIndex, b.MemberKeys[memberIndex], types.Transaction{Operation: registration}),
 		b.signForMember(memberIndex, transportKey, types.Transaction{Operation: types.NewActivation(joined, 0)}),
-	)
+	}
+	// A devnet has provisioned the incarnation of leaving in the home that runs joined.
+	if incarnation := registry.Validators[leaving].Incarnation.Incarnation; !incarnation.ID.IsZero() {
+		operation := types.NewIncarnationRegistration(joined, incarnation, registry.Height)
+		batches = append(batches, b.signForMember(memberIndex, transportKey, types.Transaction{Operation: operation}))
+	}
+	b.StoreBlock(batches...)
 	b.StoreBlock(b.signForOwner(leaving, types.Operation{Kind: types.OperationWithdraw}))
 	return joined
 }

@@ -51,10 +51,14 @@ const (
 	VaryMessages
 	// InjectMessages sends each peer its own variants of those kinds at random times.
 	InjectMessages
+	// LieInNotices tells each peer of another incarnation, and asks for the registration of each.
+	LieInNotices
+	// VaryPermits proposes any kind of permit, with a list that can have ended incarnations and omit present ones.
+	VaryPermits
 
 	behaviorCount = iota
 	// leaderBehaviors replace the proposals of the host's replica.
-	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers
+	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers | VaryPermits
 )
 
 var blockDataKinds = []wire.Kind{
@@ -116,6 +120,8 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
 	case a.hasBehavior(RelayNothing) && !isLeaderMessage && slices.Contains(blockDataKinds, kind):
 	case a.hasBehavior(Withhold) && (a.withheldKinds[kind] || a.withheldFrom.Has(peer.Node)):
+	case a.hasBehavior(LieInNotices) && kind == wire.KindIncarnation:
+		local.sendMessage(kind, a.buildNotice())
 	case a.strategy.delayedKinds[kind]:
 		a.After(a.strategy.getDelay(a.cluster.Elapsed()), func() { local.sendMessage(kind, payload) })
 	case a.hasBehavior(VaryMessages) && a.variedKinds[kind] && a.cluster.drawBool(0.5):
@@ -166,9 +172,7 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 		local.sendMessage(wire.KindDuplicate, codec.Encode(&query.Nonce))
 	}
 	if a.hasBehavior(LieInRecovery) && isQuery {
-		reply := &protocol.QueryReply{Nonce: query.Nonce, IsActive: true, IsCurrent: true}
-		reply.Status.Finality.Header = c.Genesis.Header()
-		local.sendMessage(wire.KindQueryReply, codec.Encode(reply))
+		local.sendMessage(wire.KindQueryReply, a.buildQueryReply(query.Nonce))
 		return false
 	}
 	return !a.hasBehavior(CensorEvidence) || (message.Kind != wire.KindEvidence && message.Kind != wire.KindStrayVotes)
@@ -182,13 +186,22 @@ func (a *adversary) signRequest(local *endpoint, message *Message) {
 	switch {
 	case message.Kind == wire.KindProposal && codec.Decode(message.Payload, &proposal) == nil:
 		shares.Approval = &protocol.SignedLink{Link: proposal.NextLink(proposal.View)}
+		shares.Terms = proposal.ComputeTerms()
 	case message.Kind == wire.KindAnnouncement && codec.Decode(message.Payload, &proof) == nil && proof.Permit != nil:
 		shares.Vote = &protocol.SignedLink{Link: proof.Permit.Link}
 		shares.Approval = &protocol.SignedLink{Link: types.NewFinalizingLink(proof.Permit.Link.Target)}
+		shares.Terms = proof.Permit.Terms
 	default:
 		return
 	}
-	a.signLink(domainVote, shares.Vote)
-	a.signLink(domainApproval, shares.Approval)
+	shares.IsCandidate = shares.Terms.Kind != types.PermitOrdinary && a.cluster.drawBool(0.3)
+	a.signShares(shares)
 	local.sendMessage(wire.KindShares, codec.Encode(shares))
+}
+
+// buildQueryReply returns that of an active validator at genesis.
+func (a *adversary) buildQueryReply(nonce protocol.Nonce) []byte {
+	reply := &protocol.QueryReply{Nonce: nonce, IsActive: true, IsCurrent: true}
+	reply.Status.Finality.Header = a.cluster.Genesis.Header()
+	return codec.Encode(reply)
 }

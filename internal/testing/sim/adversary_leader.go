@@ -62,8 +62,12 @@ func (h *Host) BuildForgedBlock(view types.View, audience types.Bitmap, done fun
 // SignProposal returns the host's proposal of justification's block in view.
 func (h *Host) SignProposal(view types.View, justification types.Justification, segmentCount uint32) *protocol.Proposal {
 	proposal := &protocol.Proposal{View: view, Leader: h.Node, Justification: justification, Seal: broadcast.Seal{SegmentCount: segmentCount}}
-	proposal.Signature = h.cluster.TransportKeys[h.Node].SignMessage(proposal.BuildSignedMessage(h.cluster.GenesisHash))
+	h.signProposal(proposal)
 	return proposal
+}
+
+func (h *Host) signProposal(proposal *protocol.Proposal) {
+	proposal.Signature = h.cluster.TransportKeys[h.Node].SignMessage(proposal.BuildSignedMessage(h.cluster.GenesisHash))
 }
 
 // ForgePermit returns a permit(J) that names all validators, and that only the
@@ -97,6 +101,9 @@ func (a *adversary) handleTurn() {
 	}
 	a.handledView = view
 	a.scheduleRules()
+	if a.hasBehavior(LieInNotices) {
+		a.sendToNodes(a.cluster.drawNodes(0.7), wire.KindIncarnation, a.buildNotice())
+	}
 	if a.turn.Leader == a.peer.Node && a.hasBehavior(leaderBehaviors) {
 		a.leadView(view)
 	}
@@ -122,6 +129,11 @@ func (a *adversary) leadView(view types.View) {
 	}
 	for variant, audience := range audiences {
 		propose := func(proposal *protocol.Proposal) {
+			if a.hasBehavior(VaryPermits) && c.hasIncarnations(view) {
+				a.varyTerms(proposal)
+				a.host.signProposal(proposal)
+				a.After(c.drawDuration(Slot/2), func() { a.sendPartialPermit(proposal) })
+			}
 			a.sendToNodes(audience, wire.KindProposal, codec.Encode(proposal))
 			a.announceSteps(proposal, audience, a.hasBehavior(DelayProofs))
 			if a.hasBehavior(ForgePermits) {

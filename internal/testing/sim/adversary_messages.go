@@ -74,6 +74,10 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 		return a.buildEnvelope(kind)
 	case wire.KindBatchReminder, wire.KindRepairInquiry, wire.KindRepairOffer:
 		return encodeKeys(a.drawUnknownKeys(drawElement(a.random, 1, maxListedKeys)))
+	case wire.KindQuery:
+		return codec.Encode(&protocol.Query{Nonce: protocol.NewNonce(a.random.Uint64())})
+	case wire.KindQueryReply:
+		return a.buildQueryReply(protocol.NewNonce(a.random.Uint64()))
 	case wire.KindDuplicate:
 		return encodeFields(drawElement(a.random, 0, a.random.Uint64()))
 	case wire.KindSubscribe:
@@ -246,12 +250,17 @@ func (a *adversary) signPayload(kind wire.Kind, payload []byte) []byte {
 		return a.buildPayload(kind) // It draws every field.
 	case kind == wire.KindProposal && codec.Decode(payload, &proposal) == nil:
 		proposal.Leader, proposal.View = self, a.findOwnView(proposal.View)
-		proposal.Signature = c.TransportKeys[self].SignMessage(proposal.BuildSignedMessage(c.GenesisHash))
+		if c.drawBool(0.3) {
+			a.varyTerms(&proposal)
+		}
+		a.host.signProposal(&proposal)
 		return codec.Encode(&proposal)
 	case kind == wire.KindShares && codec.Decode(payload, &shares) == nil:
 		shares.Validator = self
-		a.signLink(domainVote, shares.Vote)
-		a.signLink(domainApproval, shares.Approval)
+		if a.cluster.drawBool(0.3) {
+			shares.Terms.Kind, shares.IsCandidate = a.drawPermitKind(), a.cluster.drawBool(0.5)
+		}
+		a.signShares(&shares)
 		return codec.Encode(&shares)
 	case kind == wire.KindTimeout && codec.Decode(payload, &timeout) == nil:
 		timeout.Share = c.Signers[self].Sign(timeout.Status.GetView().TimeoutMessage(c.GenesisHash))
@@ -271,9 +280,12 @@ func (a *adversary) findOwnView(first types.View) types.View {
 	return first
 }
 
-// signLink sets the share of signed, unless that is nil.
-func (a *adversary) signLink(kind domain, signed *protocol.SignedLink) {
-	if c := a.cluster; signed != nil {
-		signed.Share = c.Signers[a.peer.Node].Sign(newSubject(kind, signed.Link).buildMessage(c.GenesisHash))
+// signShares sets the shares of the vote and the approval that shares has.
+func (a *adversary) signShares(shares *protocol.Shares) {
+	if shares.Terms.Kind == types.PermitOrdinary {
+		shares.Terms, shares.IsCandidate = types.PermitTerms{}, false
+	}
+	for signed, share := range shares.All {
+		*share = a.cluster.Signers[a.peer.Node].Sign(signed.BuildMessage(a.cluster.GenesisHash))
 	}
 }

@@ -75,7 +75,10 @@ func TestErasedNodePaysNothingTwiceWhileTwoArchiveNodesAreLostOrLie(t *testing.T
 		s := startArchiveScript(t, liars...)
 		s.RunFor(types.MaxProtocolVersion().Rules().IDRetention)
 		erased := s.Hosts[6]
-		if s.restoreHosts(getEmptyBackup, erased); liars == nil {
+		// The backfill of a real history outlasts the archiver's decision to skip it.
+		erased.Limits.LinkBitsPerSecond = 1e6
+		s.restoreHosts(getEmptyBackup, erased)
+		if erased.Limits = (Limits{}); liars == nil {
 			s.Hosts[0].Kill()
 			s.Hosts[1].Kill()
 		}

@@ -57,7 +57,10 @@ func TestLargestValidatorsRestoredAtOnceRecoverFromTheSmallest(t *testing.T) {
 	backups := []Backup{s.Hosts[0].TakeBackup(), s.Hosts[1].TakeBackup(), {}}
 	for step := range stepCount {
 		s.WaitForBlocks(2, s.Hosts...)
-		s.WaitForProof(s.Hosts[0].View(), step)
+		s.WaitWithin(stepTimeout, "signatures of the step", func() bool {
+			proposal := s.getLatestProposal()
+			return proposal.Header.Height > s.Height() && s.BuildProof(proposal, step) != nil
+		})
 		for index, backup := range backups {
 			s.Hosts[index].CutPower()
 			s.Hosts[index].Restore(backup)

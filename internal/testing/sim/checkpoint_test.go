@@ -61,6 +61,7 @@ func TestOnlyFounderSignsNothingFromAnEmptyDisk(t *testing.T) {
 	s.WaitWithin(stepTimeout, "a new era", func() bool { return s.Registry().Set.Era() > 0 })
 	s.WaitForBlocks(3, s.Hosts...)
 	heal := s.Isolate(founder)
+	s.allowRequiredWaits()
 	founder.Restore(Backup{})
 	founder.Start()
 	if s.RunFor(20 * Slot); founder.Height() != 0 || !founder.HasRole(peers.RoleSyncing) {

@@ -96,7 +96,7 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
 	}
-	if raw := &submitted.transaction; !raw.IsOperation && raw.HasItemKinds != c.GetFormatVersion().Rules().HasItemKinds {
+	if c.hasOutdatedFormat(submitted) {
 		c.recordEvent("outdated_format")
 		submitted.transaction = parseRequest(submitted.sign(c.Registry().Slot)).transaction
 	}
@@ -104,6 +104,12 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 		c.decidedRequests = append(c.decidedRequests, submitted)
 	}
 	return hasOutcome
+}
+
+// hasOutdatedFormat reports whether an upgrade refuses the transaction, so that its client must sign it again.
+func (c *Cluster) hasOutdatedFormat(submitted *request) bool {
+	raw := &submitted.transaction
+	return !raw.IsOperation && raw.HasItemKinds != c.GetFormatVersion().Rules().HasItemKinds
 }
 
 // repeatDecidedRequest signs an ID that has an outcome again, and submits it to every host.

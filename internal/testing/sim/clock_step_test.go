@@ -17,6 +17,11 @@ func setClockOffsets(offset time.Duration, hosts ...*Host) {
 	}
 }
 
+// getBlockTimeLead returns how far the last block's time is ahead of the true time.
+func (c *Cluster) getBlockTimeLead() time.Duration {
+	return c.Genesis.SlotEnd(c.Registry().Slot).Sub(c.Genesis.Time) - c.Elapsed()
+}
+
 // restartHosts makes hosts start from their wall clocks.
 func (s *Script) restartHosts(hosts ...*Host) {
 	s.t.Helper()
@@ -192,21 +197,8 @@ func TestClocksReturnToATimeThatBlocksHaveConfirmed(t *testing.T) {
 	s.expectPaymentAtLead(0)
 }
 
-// The disk and the clock are those of an image that is restored 4 hours after its last block.
 func TestRebootAfterOppositeClockStepsNeedsNoConfirmation(t *testing.T) {
-	knownissue.ExpectFailure(t, "A rebooted quorum waits for the other validators.", "no finality within", func(t *testing.T) {
-		rebootAfterOppositeClockSteps(t).requireFinalityWithin(finalityDeadline)
-	})
-}
-
-func TestOperatorEndsTheWaitAfterOppositeClockSteps(t *testing.T) {
-	s := rebootAfterOppositeClockSteps(t)
-	s.confirmDisksAfterHalts()
-	s.requireFinalityWithin(confirmationDelay + finalityTarget)
-}
-
-func rebootAfterOppositeClockSteps(t *testing.T) *Script {
-	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	s := startScript(t, Config{Stakes: EqualStakes(1), PersistentKeys: listKeys(1)})
 	for _, offset := range []time.Duration{4 * time.Hour, -4 * time.Hour} {
 		setClockOffsets(offset, s.Hosts...)
 		s.WaitForBlocks(2, s.Hosts...)
@@ -214,5 +206,5 @@ func rebootAfterOppositeClockSteps(t *testing.T) *Script {
 	s.RunFor(Slot / 4)
 	setClockOffsets(0, s.Hosts...)
 	rebootHosts(s.Hosts)
-	return s
+	s.requireFinalityWithin(finalityTarget)
 }

@@ -37,6 +37,11 @@ type Config struct {
 	UnbondingBlocks uint64
 	// MaxVersion, unless zero, is what every host signals, so that the cluster stays below the newest version.
 	MaxVersion types.ProtocolVersion
+	// HasEmptyRegistry launches the network without incarnations in its genesis, as a real one.
+	HasEmptyRegistry    bool
+	DisablesMassRestart bool
+	// PersistentKeys have a persistent digest store, which their hosts share.
+	PersistentKeys types.Bitmap
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
 	// MinHubCount, unless zero, and with it EagerMeshDeadline replace the tuning values, so that a
@@ -81,16 +86,21 @@ type Cluster struct {
 	// Violations holds the first violation of each property.
 	Violations []Violation
 	Counters   Counters
+	// LongestRequiredWait is the longest time for which a connected quorum has had no possible permit.
+	LongestRequiredWait time.Duration
 
-	config      Config
-	random      *rand.Rand
-	fingerprint uint64
-	signatures  signatureLog
-	history     history
-	liveness    livenessMonitor
-	offenses    []*offense
-	requests    []*request
-	dropRules   []*func(*Message) bool
+	config       Config
+	random       *rand.Rand
+	fingerprint  uint64
+	signatures   signatureLog
+	history      history
+	incarnations incarnationLog
+	liveness     livenessMonitor
+	offenses     []*offense
+	requests     []*request
+	dropRules    []*func(*Message) bool
+	// untrustedKeys have had a false confirmation or a rolled-back digest store.
+	untrustedKeys types.Bitmap
 	// samples are payloads that replicas have sent, under Config.HasVariants.
 	samples        [wire.KindCount][][]byte
 	timedTransfers []timedTransfer
@@ -124,12 +134,16 @@ func NewCluster(config Config) *Cluster {
 			genesis.Version = cmp.Or(config.GenesisVersion, genesis.Version)
 			genesis.ArchiveNodes = listArchiveNodes(config.ArchiveNodeCount)
 			genesis.UnbondingBlocks = cmp.Or(config.UnbondingBlocks, genesis.UnbondingBlocks)
+			config.editGenesis(genesis)
 		},
 	})
 	c.signatures, c.history = newSignatureLog(), newHistory(c.Network)
 	c.liveness.connectedAt = map[[2]types.NodeID]time.Duration{}
+	c.incarnations = newIncarnationLog(c.Registry())
 	for index := range c.Genesis.Validators {
-		c.AddHost(types.NodeID(index)).Start()
+		h := c.AddHost(types.NodeID(index))
+		h.provisionHome()
+		h.Start()
 	}
 	c.runEvery(tickInterval, func() {
 		c.maintainConnections()
@@ -157,28 +171,32 @@ type Property string
 
 // The checked properties.
 const (
-	PropertyPermits      Property = "claim 1, no conflicting permits"
-	PropertyWatermarks   Property = "claim 2, no conflicting signatures from one disk"
-	PropertyVotes        Property = "promise 3, no conflicting votes"
-	PropertyValidity     Property = "rule 2, no approval of an unauthorized transfer"
-	PropertyPermitFirst  Property = "rule 4, no vote without a permit"
-	PropertyTimeouts     Property = "rule 7, no early timeout"
-	PropertySingleUse    Property = "rule 13, no view used twice"
-	PropertyAgreement    Property = "promise 1, agreement"
-	PropertyDurability   Property = "promise 1, durability"
-	PropertyExactlyOnce  Property = "exactly once"
-	PropertyConservation Property = "conservation of money"
-	PropertyForkReport   Property = "promise 2, fork report"
-	PropertyNoFalseBlame Property = "promise 3, no false penalty"
-	PropertyPenalty      Property = "promise 4, penalty"
-	PropertyLiveness     Property = "promise 5, liveness"
-	PropertyTargets      Property = "half of the deadlines of promises 4 and 5"
-	PropertyWait         Property = "a transfer's wait"
-	PropertyViews        Property = "a correct leader finalizes its view"
-	PropertyRoundTrip    Property = "no minority raises a leader's round trip"
-	PropertyConvergence  Property = "convergence"
-	PropertyNoFalseBlock Property = "no correct node is ignored or disconnected"
-	PropertyNoFailure    Property = "no failure of a correct process"
+	PropertyPermits        Property = "claim 1, no conflicting permits"
+	PropertyWatermarks     Property = "claim 2, no conflicting signatures from one disk"
+	PropertyVotes          Property = "promise 3, no conflicting votes"
+	PropertyValidity       Property = "rule 2, no approval of an unauthorized transfer"
+	PropertyPermitFirst    Property = "rule 4, no vote without a permit"
+	PropertyTimeouts       Property = "rule 7, no early timeout"
+	PropertySingleUse      Property = "rule 8, no view used twice"
+	PropertyIncarnation    Property = "rule 11, no conflicting approvals of one incarnation"
+	PropertyContinuity     Property = "rule 11, only a fault ends an incarnation"
+	PropertyFence          Property = "rule 13, only registered or listed incarnations approve"
+	PropertyAgreement      Property = "promise 1, agreement"
+	PropertyDurability     Property = "promise 1, durability"
+	PropertyExactlyOnce    Property = "exactly once"
+	PropertyConservation   Property = "conservation of money"
+	PropertyForkReport     Property = "promise 2, fork report"
+	PropertyNoFalseBlame   Property = "promise 3, no false penalty"
+	PropertyPenalty        Property = "promise 4, penalty"
+	PropertyLiveness       Property = "promise 5, liveness"
+	PropertyNoRequiredWait Property = "a connected quorum can form a permit"
+	PropertyTargets        Property = "half of the deadlines of promises 4 and 5"
+	PropertyWait           Property = "a transfer's wait"
+	PropertyViews          Property = "a correct leader finalizes its view"
+	PropertyRoundTrip      Property = "no minority raises a leader's round trip"
+	PropertyConvergence    Property = "convergence"
+	PropertyNoFalseBlock   Property = "no correct node is ignored or disconnected"
+	PropertyNoFailure      Property = "no failure of a correct process"
 )
 
 // Violation is a counterexample to a property.

@@ -24,7 +24,8 @@ func (h *Host) hasProperRole() bool {
 		return h.HasRole(peers.RoleObserver)
 	}
 	active := h.cluster.listHosts(func(other *Host) bool { return other.Node == h.Node && other.HasRole(peers.RoleActive) })
-	return len(active) == 1 && (active[0] == h || h.HasRole(peers.RoleStandby))
+	// A falsely confirmed host stays active beside the registered one.
+	return (len(active) == 1 || h.cluster.untrustedKeys.Has(h.Node)) && (slices.Contains(active, h) || h.HasRole(peers.RoleStandby))
 }
 
 // checkCatchUp finds a host that is stuck while the others finalize without it.
@@ -41,14 +42,17 @@ func (c *Cluster) checkCatchUp() {
 
 // CheckConvergence runs until every running correct host has its proper role and all
 // blocks, new ones included, and no request or penalty is pending. A fork ends it early.
-func (c *Cluster) CheckConvergence() {
+func (c *Cluster) CheckConvergence() { c.checkConvergenceUntil(func() bool { return false }) }
+
+// checkConvergenceUntil is like CheckConvergence, and also ends once isExcused holds.
+func (c *Cluster) checkConvergenceUntil(isExcused func() bool) {
 	height, deadline := c.Height()+2, c.Elapsed()+convergenceTimeout
 	isBehind := func(h *Host) bool {
 		return h.isCorrect() && h.IsRunning() && c.Registry().FindValidator(h.Node) != nil && !h.hasLeft() &&
 			(h.Height() < height || h.lacksAvailableBlock() || h.lacksAvailableIDs() ||
 				h.lacksArchivableBlock() || !h.hasProperRole())
 	}
-	for !c.history.hasFork && (slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {
+	for !c.history.hasFork && !isExcused() && (slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {
 		if c.RunFor(tickInterval); c.Elapsed() > deadline {
 			c.reportViolation(PropertyConvergence, "not reached within %v; pending request %t, pending penalty %t%v",
 				convergenceTimeout, c.hasPendingRequest(), c.hasPendingPenalty(), (*hostSummary)(c))

@@ -12,16 +12,22 @@ import (
 
 // Counterexample 9: after everyone has approved F, every later link needs certificate(J).
 func TestRecoveredValidatorsVoteForAPermitBelowTheirApprovalFloor(t *testing.T) {
-	s := startScript(t, Config{})
+	for name, config := range map[string]Config{"version 4": selectVersion4(Config{}), "newest version": {}} {
+		t.Run(name, func(t *testing.T) { rebootAfterApprovalsOfF(t, config) })
+	}
+}
+
+func rebootAfterApprovalsOfF(t *testing.T, config Config) {
+	s := startScript(t, config)
 	permitted := s.WaitForProof(s.Hosts[0].View(), StepPermitJ)
 	undo := s.DropKinds(wire.KindShares)
 	s.Deliver(s.Hosts[0], wire.KindAnnouncement, permitted, s.Hosts...)
 	resumeLeaders := s.DropLeaderMessages()
-	for _, h := range s.Hosts {
-		h.CutPower()
-		h.Start()
+	s.rebootAllAndConfirm()
+	if config.MaxVersion != 0 {
+		s.confirmDisks(s.Hosts[1])
+		s.WaitForRole(peers.RoleActive, s.Hosts...)
 	}
-	s.WaitForRole(peers.RoleActive, s.Hosts...)
 	undo()
 	resumeLeaders()
 	s.CheckConvergence()
@@ -30,9 +36,10 @@ func TestRecoveredValidatorsVoteForAPermitBelowTheirApprovalFloor(t *testing.T) 
 	}
 }
 
-// Counterexample 10: restores can erase every copy of a permitted block.
+// Counterexample 10: restores can erase every copy of a permitted block. With incarnations, that takes
+// a quorum that is restored within one era, which exceeds the safety conditions.
 func TestPermitWithoutItsBlockDoesNotBlockFinality(t *testing.T) {
-	s := startScript(t, Config{})
+	s := startVersion4Script(t, Config{})
 	view := s.Hosts[0].View()
 	leader := s.FindLeader(view)
 	witness := s.ListOthers(leader)[0]
@@ -104,7 +111,7 @@ func TestJustifiedEraEndingBlockIsApprovedDespiteOverdueEvidence(t *testing.T) {
 
 // Counterexample 17: one validator answers everything with `duplicate`.
 func TestOneLiarSendsNobodyToStandby(t *testing.T) {
-	s := startScript(t, Config{Byzantine: types.NewBitmap(0)})
+	s := startVersion4Script(t, Config{Byzantine: types.NewBitmap(0)})
 	s.Hosts[0].Behavior = ClaimDuplicate
 	s.Hosts[1].Kill()
 	s.Hosts[1].Start()

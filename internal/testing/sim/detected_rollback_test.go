@@ -33,11 +33,11 @@ func TestRollbackWithoutADigestPreventsAConfirmationAfterASync(t *testing.T) {
 				s.waitForEraEndingProposal(1)
 			}
 			s.WaitForBlocks(5, s.Hosts...)
-			s.Hosts[3].CutPower()
+			s.Hosts[3].Kill()
 			restore(restored, backup)
 			rebootHosts(s.Hosts[:3])
 			for index, stop := range []func(){restored.Kill, restored.CutPower, restored.Kill} {
-				if s.requireNoSignatureFor(4*Slot, restored); restored.Height() != s.Height() {
+				if s.requireWaitFor(4*Slot, restored); restored.Height() != s.Height() {
 					t.Fatalf("height is %d, expected %d", restored.Height(), s.Height())
 				}
 				if restored.ConfirmIntactDisk() {
@@ -61,6 +61,7 @@ func TestCheckpointOfAnotherNodeIsNoRollback(t *testing.T) {
 	s.WaitForBlocks(5, s.ListOthers(intact)...)
 	intact.home = cloneSynced(s.Hosts[0].home)
 	s.Hosts[3].CutPower()
+	s.allowRequiredWaits()
 	for range 2 {
 		rebootHosts(s.Hosts[:3])
 		s.RunFor(4 * Slot)

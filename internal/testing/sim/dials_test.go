@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"marlowe.example/marrow/internal/replica/peers"
 )
 
 const hubCount, nonHubPairCount = 5, 45
@@ -15,22 +13,6 @@ func newHubScript(t *testing.T, eagerMeshDeadline time.Duration) *Script {
 	t.Parallel()
 	stakes := append(slices.Repeat([]uint64{14_000}, hubCount), slices.Repeat([]uint64{3000}, 10)...)
 	return NewScript(t, Config{Seed: 1, Stakes: stakes, MinHubCount: 1, EagerMeshDeadline: eagerMeshDeadline})
-}
-
-func rebootHosts(hosts []*Host) {
-	for _, h := range hosts {
-		h.CutPower()
-	}
-	for _, h := range hosts {
-		h.Start()
-	}
-}
-
-func (s *Script) requireActiveWithin(timeout time.Duration, hosts []*Host) {
-	s.t.Helper()
-	s.WaitWithin(timeout, "recovery", func() bool {
-		return !slices.ContainsFunc(hosts, func(h *Host) bool { return !h.HasRole(peers.RoleActive) })
-	})
 }
 
 func countConnections(hosts []*Host) (count int) {
@@ -46,8 +28,8 @@ func countConnections(hosts []*Host) (count int) {
 
 func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
 	s := newHubScript(t, 0)
-	rebootHosts(s.Hosts)
-	s.requireActiveWithin(5*Slot, s.Hosts)
+	s.rebootAllAndConfirm()
+	s.requireActiveWithin(4*Slot, s.Hosts)
 	s.WaitForBlocks(1, s.Hosts...)
 	hub, view := s.Hosts[0], s.Hosts[0].View()
 	if s.WaitForBlocks(5, s.Hosts...); hub.View() != view+5 {
@@ -65,12 +47,12 @@ func TestRestartedNetworkLosesNoViewBeforeItsMeshIsComplete(t *testing.T) {
 	})
 }
 
-func TestQueryDialsNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
+func TestRestartedValidatorsDialNonHubsIfTheHubsAreNoQuorum(t *testing.T) {
 	for name, disable := range map[string]func(*Host){"killed": (*Host).Kill, "paused": (*Host).Pause} {
 		t.Run(name, func(t *testing.T) {
 			s := newHubScript(t, 0)
 			s.RunFor(24 * Slot)
-			// The rest have 68% of the stake, so each needs the replies of all.
+			// The rest have 68% of the stake, so the quorum needs them all.
 			for _, h := range append(slices.Clone(s.Hosts[9:]), s.Hosts[0]) {
 				disable(h)
 			}
@@ -90,11 +72,11 @@ func TestRebootedQuorumWaitsForAllValidatorsAndThenRecoversInTime(t *testing.T) 
 	s.RunFor(24 * Slot)
 	missing := append(slices.Clone(s.Hosts[9:]), s.Hosts[0])
 	for _, h := range missing {
-		h.CutPower()
+		h.Kill()
 	}
 	rebootHosts(s.Hosts[1:9])
-	s.requireNoSignatureFor(30*Slot, s.Hosts[1:9]...)
-	rebootHosts(missing)
+	s.requireWaitFor(30*Slot, s.Hosts[1:9]...)
+	applyToHosts(missing, (*Host).Start)
 	s.requireActiveWithin(4*Slot, s.Hosts[1:9])
 }
 
@@ -113,7 +95,8 @@ func TestCrowdedHostsDeferTheMeshWhileTheHubsRecover(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newHubScript(t, 0)
 			last, started := s.Hosts[len(s.Hosts)-1], s.Hosts[:len(s.Hosts)-1]
-			last.CutPower()
+			last.Kill()
+			s.allowRequiredWaits()
 			rebootHosts(started)
 			for _, h := range started {
 				h.Replica().Context.MonitorLag(func() float64 { return test.threadsPerCore })

@@ -43,8 +43,8 @@ func TestNodeBehindItsCheckpointDeliversWhatItHolds(t *testing.T) {
 
 func TestNoDialIsDeferredWhileVotesAreOverdue(t *testing.T) {
 	s := newHubScript(t, 0)
-	rebootHosts(s.Hosts)
-	s.requireActiveWithin(5*Slot, s.Hosts)
+	s.rebootAllAndConfirm()
+	s.requireActiveWithin(4*Slot, s.Hosts)
 	holder, offender := s.Hosts[hubCount], s.Hosts[len(s.Hosts)-1].Node
 	if len(holder.Replica().BuildDialPlan().Deferred) == 0 {
 		t.Fatal("no dial is deferred after the restart")

@@ -9,25 +9,8 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
-
-func TestFormerHostOfALargeValidatorDoesNotRelyOnItsDigest(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{40, 30, 10, 10, 10}})
-	former, lagging, second := s.Hosts[0], s.Hosts[1], s.AddHost(0)
-	former.Kill()
-	second.Restore(former.TakeBackup())
-	second.Start()
-	s.WaitForRole(peers.RoleActive, second)
-	heal := s.Isolate(former, lagging)
-	s.WaitForBlocks(3, second)
-	second.Kill()
-	former.Start()
-	s.requireNoSignatureFor(20*Slot, former)
-	heal()
-	s.CheckConvergence()
-}
 
 // registerSecondHost gives node a second address, and returns a host that has not started.
 func (s *Script) registerSecondHost(node types.NodeID) *Host {
@@ -50,7 +33,53 @@ func (s *Script) registerPairs(nodes ...types.NodeID) (standbys []*Host) {
 	return standbys
 }
 
-func TestRestartedPrimaryClaimsNoCurrentState(t *testing.T) {
+// startStandbys is like registerPairs without second addresses in the ledger.
+func (s *Script) startStandbys(nodes ...types.NodeID) (standbys []*Host) {
+	s.t.Helper()
+	for _, node := range nodes {
+		standbys = append(standbys, s.AddHost(node))
+	}
+	applyToHosts(standbys, (*Host).Start)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	s.WaitForBlocks(2, s.Hosts...)
+	return standbys
+}
+
+// takeoverDeadline is how long a standby may take to replace its primary.
+const takeoverDeadline = 10 * time.Second
+
+// moveToSecondHost stops validator 0, and runs its key on a copy of its disk.
+func (s *Script) moveToSecondHost() (former, second *Host) {
+	s.t.Helper()
+	former, second = s.Hosts[0], s.AddHost(0)
+	former.Kill()
+	s.restoreAndRecover(second, former.TakeBackup())
+	return former, second
+}
+
+// The former host keeps its incarnation, and reaches only a validator that lacks the later blocks. The two
+// are a quorum of registered incarnations in an era that has ended.
+func TestFormerHostDoesNotContinueItsEra(t *testing.T) {
+	for name, stakes := range map[string][]uint64{"large": {40, 30, 10, 10, 10}, "equal": {10, 10, 10}} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: stakes})
+			former, second := s.moveToSecondHost()
+			heal := s.Isolate(former, s.Hosts[1])
+			s.WaitForBlocks(3, second)
+			second.Kill()
+			s.allowRequiredWaits()
+			for range 2 {
+				former.Kill()
+				former.Start()
+				s.RunFor(10 * Slot)
+			}
+			heal()
+			s.CheckConvergence()
+		})
+	}
+}
+
+func TestRestartedPrimaryAndARestoredValidatorDoNotFork(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{25, 15, 30, 30}})
 	primary, lagging, restored := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 	standby := s.registerPairs(0)[0]
@@ -63,197 +92,93 @@ func TestRestartedPrimaryClaimsNoCurrentState(t *testing.T) {
 	heal = s.Isolate(standby, s.Hosts[3])
 	restore()
 	primary.Start()
-	s.requireNoSignatureFor(20*Slot, primary, restored)
+	s.requireWaitFor(20*Slot, restored)
 	heal()
 	s.CheckConvergence()
 }
 
-// Each side has a quorum of instances, and over a third of the stake is active there.
+// Each side has a quorum of instances, and over a third of the stake is registered there.
 func TestOnlyTheLargerSideOfAPartitionTakesOver(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-	standbys := s.registerPairs(0, 1)
-	s.DropKinds() // The deadlines do not apply to the smaller side.
-	heal := s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
-	s.WaitForRole(peers.RoleActive, standbys[0])
-	if s.RunFor(20 * Slot); !standbys[1].HasRole(peers.RoleStandby) {
-		t.Fatalf("the standby beside 45%% of the stake has role %v", standbys[1].Replica().Peers.Role())
-	}
-	s.requireWaitingReason(standbys[1], "more than half of the stake")
-	heal()
-	s.CheckConvergence()
-}
-
-// The second hosts are not registered, and so do not connect to each other. Each side has over a third of the stake that is active.
-func TestUnregisteredPairsWithAThirdOfTheStakeDoNotFork(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
-	s.DropKinds() // The deadlines do not apply to the smaller side.
-	s.Cut(standbys[:1], standbys[1:])
-	rebootHosts(standbys)
-	s.WaitForRole(peers.RoleStandby, standbys...)
-	s.RunFor(Slot)
-	s.Isolate(s.Hosts[0], standbys[1], s.Hosts[3])
-	s.WaitForRole(peers.RoleActive, standbys[0])
-	s.RunFor(20 * Slot)
-	s.requireWaitingReason(standbys[1], "more than half of the stake")
-}
-
-// After the pair of validator 1 has ended, the current 45% of the stake suffice for the other pair.
-func TestEndedPairNoLongerCountsTowardAThird(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
-	rebootHosts(standbys)
-	s.WaitForRole(peers.RoleStandby, standbys...)
-	s.RunFor(Slot)
-	standbys[1].Kill()
-	s.WaitForBlocks(70, s.Hosts[:4]...)
-	s.Hosts[0].Kill()
-	s.Hosts[2].Kill()
-	s.WaitWithin(5*Slot, "takeover", func() bool { return standbys[0].HasRole(peers.RoleActive) })
-}
-
-// No node has seen both hosts of a key.
-func TestSecondHostsThatStartDuringAPartitionDoNotFork(t *testing.T) {
-	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-		secondHosts := []*Host{s.AddHost(0), s.AddHost(1)}
-		s.Isolate(s.Hosts[0], secondHosts[1], s.Hosts[3])
-		rebootHosts(secondHosts)
-		s.RunFor(20 * Slot)
-	})
-}
-
-// partitionUnregisteredPairs starts a partition while the unpaired validator 1 is absent, which lasts from startOutage until
-// the call of its result. The other replier on its side holds less than a third. It returns the standby of that side.
-func partitionUnregisteredPairs(t *testing.T, startOutage func(s *Script, replier *Host) (endOutage func())) (*Script, *Host) {
-	s := startScript(t, Config{Stakes: []uint64{30, 20, 25, 25}, SnapshotIntervalBlocks: 1024}) // A sync replays each block.
-	standbys := s.startUnregisteredStandbys(2, 3)
-	endOutage := startOutage(s, s.Hosts[1])
-	s.Isolate(s.Hosts[1], s.Hosts[3], standbys[0])
-	undo := s.DropKinds(wire.KindQuery) // Validator 1 replies only after its sync.
-	endOutage()
-	s.RunFor(4 * Slot)
-	undo()
-	s.WaitForRole(peers.RoleActive, standbys[1])
-	s.RunFor(20 * Slot)
-	return s, standbys[0]
-}
-
-// startUnregisteredStandbys returns two standbys that do not connect to each other, and suspends the deadlines.
-func (s *Script) startUnregisteredStandbys(first, second types.NodeID) []*Host {
-	s.t.Helper()
-	standbys := []*Host{s.AddHost(first), s.AddHost(second)}
-	s.DropKinds()
-	s.Cut(standbys[:1], standbys[1:])
-	rebootHosts(standbys)
-	s.WaitForRole(peers.RoleStandby, standbys...)
-	s.RunFor(Slot)
-	return standbys
-}
-
-func TestReplierRemembersUnregisteredPairsAfterAnOutage(t *testing.T) {
-	for name, startOutage := range map[string]func(*Script, *Host) func(){
-		"restart": func(_ *Script, replier *Host) func() {
-			replier.Kill()
-			return replier.Start
-		},
-		"restart and sync": func(s *Script, replier *Host) func() {
-			replier.Kill()
-			s.WaitForBlocks(70, s.Hosts[3])
-			return replier.Start
-		},
-		"isolation and sync": func(s *Script, replier *Host) func() {
-			heal := s.Isolate(replier)
-			s.WaitForBlocks(70, s.Hosts[3])
-			return heal
-		},
+	for name, addSecondHosts := range map[string]func(*Script) []*Host{
+		"registered standbys":   func(s *Script) []*Host { return s.registerPairs(0, 1) },
+		"unregistered standbys": func(s *Script) []*Host { return s.startStandbys(0, 1) },
+		"cold hosts":            func(s *Script) []*Host { return []*Host{s.AddHost(0), s.AddHost(1)} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, standby := partitionUnregisteredPairs(t, startOutage)
-			s.requireWaitingReason(standby, "more than half of the stake")
+			s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
+			seconds := addSecondHosts(s)
+			heal := s.Isolate(s.Hosts[0], seconds[1], s.Hosts[3])
+			applyToHosts(seconds, (*Host).Start)
+			s.requireActiveWithin(takeoverDeadline, seconds[:1])
+			s.requireWaitFor(20*Slot, seconds[1])
+			s.requireWaitingReason(seconds[1], noPermitReason)
+			heal()
+			s.CheckConvergence()
 		})
 	}
 }
 
 // Validator 1 has never seen the standby of the other side.
-func TestReplierThatHasMissedAStandbyDoesNotAllowAFork(t *testing.T) {
-	knownissue.ExpectFailure(t, "Failover pairs with a third of the stake can fork the ledger.", "promise 1, agreement", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{30, 20, 25, 25}})
-		s.Hosts[1].Kill()
-		standbys := s.startUnregisteredStandbys(2, 3)
-		s.Isolate(s.Hosts[1], s.Hosts[3], standbys[0])
-		s.Hosts[1].Start()
-		s.RunFor(20 * Slot)
-	})
+func TestValidatorThatHasMissedAStandbyDoesNotAllowAFork(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 20, 25, 25}})
+	s.Hosts[1].Kill()
+	standbys := []*Host{s.AddHost(2), s.AddHost(3)}
+	applyToHosts(standbys, (*Host).Start)
+	s.WaitForRole(peers.RoleStandby, standbys...)
+	heal := s.Isolate(s.Hosts[1], s.Hosts[3], standbys[0])
+	s.Hosts[1].Start()
+	s.requireWaitFor(20*Slot, standbys[0])
+	heal()
+	s.CheckConvergence()
 }
 
-// To its repliers, the first takeover equals a move to a new host. But the primary is only disconnected.
-func TestPairStillCountsAfterItsTakeover(t *testing.T) {
+// Each key of 60% of the stake gets a cold second host, and the partition puts each subset of the others beside them.
+func TestColdSecondHostsOf60PercentCauseNoForkAndNoPenalty(t *testing.T) {
+	t.Parallel()
+	for otherCount := range 5 {
+		s := NewScript(t, Config{Seed: uint64(otherCount), Stakes: []uint64{25, 20, 15, 10, 10, 10, 10}})
+		s.allowRequiredWaits()
+		side := slices.Clone(s.Hosts[3 : 3+otherCount])
+		for node := range types.NodeID(3) {
+			side = append(side, s.AddHost(node))
+		}
+		heal := s.Isolate(side...)
+		applyToHosts(side, (*Host).Start)
+		s.RunFor(16 * Slot)
+		heal()
+		s.CheckConvergence()
+		if s.RunFor(penaltyDeadline); len(s.history.penalties) > 0 {
+			t.Errorf("%d validators beside the second hosts: penalties are %v, expected none", otherCount, s.history.penalties)
+		}
+	}
+}
+
+// The primary is only disconnected during the first takeover.
+func TestSecondTakeoverNeedsHalfOfTheNewRegistry(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{30, 30, 25, 15}})
-	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
-	s.DropKinds() // The deadlines do not apply to the smaller side.
-	rebootHosts(standbys)
-	s.WaitForBlocks(4, s.Hosts...)
+	standbys := s.startStandbys(0, 1)
 	heal := s.Isolate(s.Hosts[0])
 	s.WaitForRole(peers.RoleActive, standbys[0])
 	s.WaitForBlocks(10, standbys...)
 	s.Isolate(standbys[0], standbys[1], s.Hosts[3])
 	heal()
-	s.RunFor(20 * Slot)
-	s.requireWaitingReason(standbys[1], "more than half of the stake")
+	s.requireWaitFor(20*Slot, standbys[1])
 }
 
-func TestMovedValidatorsRecoverFromARebootBesideHalfOfTheStake(t *testing.T) {
-	knownissue.ExpectFailure(t, "Validators that have just changed hosts can wait after a reboot.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(6)})
-		s.Hosts[5].Kill()
-		newHosts := []*Host{s.AddHost(0), s.AddHost(1)}
-		for index, h := range newHosts {
-			h.Start()
-			s.WaitForRole(peers.RoleStandby, h)
-			s.RunFor(Slot)
-			s.Hosts[index].Kill()
-			s.WaitForRole(peers.RoleActive, h)
-		}
-		s.WaitForBlocks(3, newHosts...)
-		rebootHosts(newHosts)
-		s.requireFinalityWithin(finalityDeadline)
-	})
-}
-
-// installStandbysForAll gives each validator a standby that is the first process of its home.
-func installStandbysForAll(t *testing.T) (s *Script, primaries, standbys []*Host) {
-	s = startScript(t, Config{})
-	primaries = slices.Clone(s.Hosts)
-	for _, primary := range primaries {
-		standby := s.AddHost(primary.Node)
-		standby.IsDataCopied = true
-		standby.Start()
-		standbys = append(standbys, standby)
-	}
-	s.WaitForRole(peers.RoleStandby, standbys...)
-	s.WaitForBlocks(3, s.Hosts...)
-	return s, primaries, standbys
-}
-
-func TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition(t *testing.T) {
-	s, _, standbys := installStandbysForAll(t)
-	s.DropKinds() // The deadlines do not apply to the standbys.
-	s.Isolate(standbys...)
-	s.RunFor(20 * Slot)
-	s.requireWaitingReason(standbys[0], "every validator was restored")
-}
-
-// The standbys receive the same messages as in TestNewStandbysOfAllValidatorsDoNotTakeOverInAPartition.
-func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
-	knownissue.ExpectFailure(t, newHomesIssue, "no finality within", func(t *testing.T) {
-		s, primaries, _ := installStandbysForAll(t)
-		for _, h := range primaries {
-			h.Kill()
-		}
+func TestMovedValidatorsRecoverFromARebootBesideOverHalfOfTheStake(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(7)})
+	s.Hosts[6].Kill()
+	newHosts := []*Host{s.AddHost(0), s.AddHost(1)}
+	for index, h := range newHosts {
+		h.Start()
+		s.WaitForRole(peers.RoleStandby, h)
 		s.RunFor(Slot)
-		s.requireFinalityWithin(finalityDeadline)
-	})
+		s.Hosts[index].Kill()
+		s.requireActiveWithin(takeoverDeadline, []*Host{h})
+	}
+	s.WaitForBlocks(3, newHosts...)
+	rebootHosts(newHosts)
+	s.requireActiveWithin(finalityTarget, newHosts)
 }
 
 // partitionRepeatedly lets both standbys take over and finalize blockCount blocks. It then connects the two
@@ -261,7 +186,7 @@ func TestNewStandbysTakeOverFromAllPrimaries(t *testing.T) {
 func (s *Script) partitionRepeatedly(standbys []*Host, blockCount uint64, delay time.Duration) {
 	s.t.Helper()
 	witness := s.Hosts[3]
-	s.DropKinds() // The deadlines do not apply to the former primaries.
+	s.allowRequiredWaits()
 	heal := s.Isolate(s.Hosts[:2]...)
 	s.WaitForRole(peers.RoleActive, standbys...)
 	s.WaitForBlocks(blockCount, witness)
@@ -284,84 +209,20 @@ func TestFormerPrimariesDoNotForkInASecondPartition(t *testing.T) {
 	}
 }
 
-// Validator 3 has forgotten the standbys by the second partition.
-func TestFormerPrimariesOfUnregisteredPairsDoNotForkInASecondPartition(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
-	standbys := []*Host{s.AddHost(0), s.AddHost(1)}
-	rebootHosts(standbys)
-	s.WaitForRole(peers.RoleStandby, standbys...)
-	s.RunFor(Slot)
-	s.partitionRepeatedly(standbys, 70, 0)
-}
-
-// The primaries reach validator 3 in each view that the standbys skip, and so miss none.
+// The primaries reach validator 3 at changing times, from before the takeover until after it.
 func TestPartitionsThatChangeDuringATakeoverDoNotFork(t *testing.T) {
-	knownissue.ExpectFailure(t, pairsIssue, "promise 1, agreement", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
+	t.Parallel()
+	for step := range time.Duration(12) {
+		s := NewScript(t, Config{Stakes: []uint64{20, 20, 28, 32}})
 		standbys, primaries, witness := s.registerPairs(0, 1), s.Hosts[:2], s.Hosts[3]
-		s.RunFor(Slot / 4)
-		s.DropKinds() // The deadlines do not apply.
-		view, undoProposals := witness.View(), s.DropLeaderMessages()
-		s.Cut(primaries, s.ListOthers(primaries[0], primaries[1], witness))
-		heal, undo := s.Cut(primaries, []*Host{witness}), s.dropTimeoutsFrom(view)
-		s.WaitForRole(peers.RoleRecovering, standbys...)
-		undo()
-		undo = s.dropTimeoutsFrom(view + 1)
-		s.WaitForView(view+1, witness)
+		s.allowRequiredWaits()
+		heal := s.Isolate(primaries...)
+		s.RunFor(step * Slot / 3)
+		healSecond := s.Isolate(primaries[0], primaries[1], witness)
 		heal()
-		s.WaitForView(view+1, primaries...)
-		heal = s.Cut(primaries, []*Host{witness})
-		undo()
-		undo = s.dropTimeoutsFrom(view + 2)
-		s.WaitForRole(peers.RoleActive, standbys...)
-		s.Isolate(primaries[0], primaries[1], witness)
-		heal()
-		undo()
-		undoProposals()
-		s.RunFor(20 * Slot)
-	})
-}
-
-// pairQuorum gives standbys to validators 0 and 1, which are a quorum.
-func pairQuorum(t *testing.T, seed uint64) (s *Script, standbys []*Host) {
-	s = NewScript(t, Config{Seed: seed, Stakes: []uint64{40, 30, 30}})
-	return s, s.registerPairs(0, 1)
-}
-
-// All validators reply to the standbys, while the primaries finalize alone.
-func TestStandbysOfAQuorumTakeOverOnlyAfterAConfirmation(t *testing.T) {
-	t.Parallel()
-	s, standbys := pairQuorum(t, 0)
-	s.DropKinds() // The deadlines do not apply to the standbys.
-	s.Isolate(s.Hosts[:2]...)
-	for range 2 {
-		s.RunFor(10 * Slot)
-		s.requireWaitingReason(standbys[0], "failover pairs hold two thirds")
-		rebootHosts(standbys)
-	}
-
-	s, standbys = pairQuorum(t, 0)
-	s.DropKinds()
-	s.Hosts[0].Kill()
-	s.Hosts[1].Kill()
-	s.RunFor(4 * Slot)
-	standbys[0].Replica().Consensus.ConfirmLatestBlock()
-	s.requireFinalityWithin(finalityTarget)
-	s.WaitForBlocks(2, standbys...)
-	rebootHosts(standbys) // They are the primaries now.
-	s.requireFinalityWithin(finalityTarget)
-}
-
-// The seeds vary which instances have the lower IDs.
-func TestPairsThatAreAQuorumResumeAfterAReboot(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(6) {
-		s, _ := pairQuorum(t, seed)
-		for _, hosts := range [][]*Host{s.Hosts, s.Hosts[:2], s.Hosts[:1]} {
-			rebootHosts(hosts)
-			s.requireFinalityWithin(finalityTarget)
-			s.WaitForBlocks(4, s.Hosts...)
-		}
+		s.RunFor(8 * Slot)
+		healSecond()
+		s.WaitForBlocks(2, standbys...)
 	}
 }
 
@@ -374,7 +235,7 @@ func requireTakeoverAfter(t *testing.T, fault func(s *Script, primary *Host)) {
 		standby.Start()
 		s.WaitForBlocks(6, s.Hosts...)
 		fault(s, primary)
-		s.WaitWithin(5*Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+		s.WaitWithin(takeoverDeadline, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
 		s.requireFinalityWithin(2 * Slot)
 	}
 }
@@ -382,9 +243,22 @@ func requireTakeoverAfter(t *testing.T, fault func(s *Script, primary *Host)) {
 func TestInstanceWithoutAQuorumDoesNotBlockTheStandby(t *testing.T) {
 	requireTakeoverAfter(t, func(s *Script, primary *Host) {
 		primary.Kill()
-		s.Cut([]*Host{primary}, s.Hosts[2:5])
+		s.Cut([]*Host{primary}, s.Hosts[:5])
 		primary.Start()
 	})
+}
+
+// Either relays reach the primary, or the standby takes over.
+func TestPairWhosePrimaryLacksLinksTakesPartInFinality(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{20, 20, 20, 15, 15, 10}})
+	primary := s.Hosts[5]
+	s.startStandbys(5)
+	applyToHosts(s.Hosts[3:6], (*Host).Kill)
+	s.Cut([]*Host{primary}, s.Hosts[1:3])
+	primary.Start()
+	for range 8 {
+		s.requireFinalityWithin(finalityDeadline)
+	}
 }
 
 func TestInstanceThatSyncsDoesNotBlockTheStandby(t *testing.T) {
@@ -404,4 +278,29 @@ func TestPrimaryWithAHungDiskYieldsToItsStandby(t *testing.T) {
 		s.Hosts[4].Kill()
 		primary.process.lanes[loop.LaneDisk].workAt = s.Elapsed() + 10*Slot
 	})
+}
+
+func TestStandbyTakesOverWithinTheDeadline(t *testing.T) {
+	for name, fault := range map[string]func(*Script, *Host){
+		"kill":      func(_ *Script, h *Host) { h.Kill() },
+		"power cut": func(s *Script, h *Host) { s.Isolate(h); h.CutPower() },
+		"pause":     func(_ *Script, h *Host) { h.Pause() },
+		"isolation": func(s *Script, h *Host) { s.Isolate(h) },
+		"kill of a needed key": func(s *Script, h *Host) {
+			applyToHosts([]*Host{s.Hosts[3], s.Hosts[4], h}, (*Host).Kill)
+		},
+	} {
+		t.Run(name, func(t *testing.T) { requireTakeoverAfter(t, fault) })
+	}
+}
+
+func TestStandbyDoesNotReplaceAWorkingPrimary(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.startStandbys(0)[0]
+	for _, fault := range []func(){func() { rebootHosts([]*Host{standby}) }, func() { s.resetLink(s.Hosts[:1], s.Hosts[4:]) }} {
+		fault()
+		if s.RunUntil(16*Slot, func() bool { return !primary.HasRole(peers.RoleActive) }) {
+			t.Fatalf("the primary has lost its registration%v", (*hostSummary)(s.Cluster))
+		}
+	}
 }

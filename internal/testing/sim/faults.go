@@ -22,7 +22,8 @@ var faults = []func(*scenario, *Host){
 	(*scenario).partitionNetwork, (*scenario).cutLeaderAfterPermit, (*scenario).resetConnections, (*scenario).jumpClock,
 	(*scenario).changeStake, (*scenario).registerValidator, (*scenario).showOffense, (*scenario).restoreInTurn,
 	(*scenario).floodAndExit, (*scenario).floodMessages, (*scenario).limitHost, (*scenario).submitBurst,
-	(*scenario).restoreMany,
+	(*scenario).restoreMany, (*scenario).failStores, (*scenario).rollBackStore, (*scenario).confirmEagerly,
+	(*scenario).addColdHosts,
 }
 
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.
@@ -88,19 +89,31 @@ func (s *scenario) slowHost(h *Host) {
 	s.scheduleRepair(func() { h.ExtraDelay = 0 })
 }
 
-func (s *scenario) addPair(h *Host) {
+// tryAddSecondHost returns a stopped host with the key of h and an empty, old or current disk, or nil.
+func (s *scenario) tryAddSecondHost(h *Host) *Host {
 	// A new host has no checkpoint, and so needs a founder to sync from.
 	hasTurnover := s.turnover != nil && len(s.Signers) > len(s.config.Stakes)
 	if len(s.Hosts) >= maxHostCount || hasTurnover || h.isPaired() || !s.canAddFaulty(h.Node) {
-		return
+		return nil
 	}
 	second := s.AddHost(h.Node)
 	s.recordEvent("pair", second)
 	if s.drawBool(0.5) {
-		second.Restore(h.TakeBackup())
+		second.Restore(drawElement(s.random, append(slices.Clip(s.backups[h]), h.TakeBackup())...))
+	}
+	if second.PersistentStore != nil && s.drawBool(0.3) {
+		second.PersistentStore = newDigestStore(true)
+	}
+	return second
+}
+
+func (s *scenario) addPair(h *Host) {
+	second := s.tryAddSecondHost(h)
+	if second == nil {
+		return
 	}
 	if s.drawBool(0.5) {
-		// Each other host reaches only one of the two, so both can be active.
+		// Each other host reaches only one of the two, so both can sign.
 		side := s.drawHosts(0.5)
 		s.scheduleRepair(s.Cut([]*Host{h}, side))
 		s.scheduleRepair(s.Cut([]*Host{second}, s.ListOthers(side...)))

@@ -20,10 +20,17 @@ type timedFS struct {
 }
 
 func (p *process) locateData() (disk vfs.FS, directory string) {
-	if hardware := p.cluster.config.Hardware; hardware != nil {
-		return timedFS{FS: vfs.Default, process: p}, filepath.Join(hardware.Directory, strconv.Itoa(p.host.index))
+	if disk, directory = p.host.locateData(); p.cluster.config.Hardware != nil {
+		disk = timedFS{FS: disk, process: p}
 	}
-	return p.host.disk, dataDirectory
+	return disk, directory
+}
+
+func (h *Host) locateData() (disk vfs.FS, directory string) {
+	if hardware := h.cluster.config.Hardware; hardware != nil {
+		return vfs.Default, filepath.Join(hardware.Directory, strconv.Itoa(h.index))
+	}
+	return h.disk, dataDirectory
 }
 
 type timedFile struct {

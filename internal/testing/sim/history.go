@@ -80,7 +80,6 @@ func (p *process) observeChain() {
 		}
 		c.recordBlock(finalized.Block, finalized.Result.Registry)
 		c.checkTip(p, &finalized.Block.Header)
-		h.recordLeadError()
 	})
 }
 
@@ -104,6 +103,7 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	if !slices.ContainsFunc(h.sets[set.Era()], func(known *types.ValidatorSet) bool { return known.Hash() == set.Hash() }) {
 		h.sets[set.Era()] = append(h.sets[set.Era()], set)
 	}
+	c.incarnations.recordEra(registry)
 	if height := block.Header.Height; height < uint64(len(h.hashes)) && h.hashes[height] == block.Header.Hash() {
 		return
 	}

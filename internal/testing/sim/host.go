@@ -25,14 +25,15 @@ type Host struct {
 	Limits   Limits
 	// Site applies under Config.Hardware.
 	Site int
-	// IsDataCopied is that of replica.Config. Otherwise a restored or empty disk acts as a disk image.
-	IsDataCopied bool
+	// PersistentStore, unless nil, is used from the next start.
+	PersistentStore *DigestStore
 
-	cluster     *Cluster
-	index       int
-	disk, tmpfs *vfs.MemFS
-	devices     devices
-	storage     Storage
+	cluster       *Cluster
+	index         int
+	disk, tmpfs   *vfs.MemFS
+	volatileStore *DigestStore
+	devices       devices
+	storage       Storage
 	// home holds the trusted checkpoint. A restore does not change it.
 	home *vfs.MemFS
 	// process is nil while the host is stopped.
@@ -45,20 +46,21 @@ type Host struct {
 	// isRolledBack holds from a restore until the host is active.
 	isRolledBack bool
 	restoreCount int
-	// vouchedProcess is the last one that became active or had its disk confirmed, at vouchedAt on the clock of livenessMonitor.
-	vouchedProcess *process
-	vouchedAt      time.Duration
+	// incarnation is the last one that a process has had, since incarnationAt on the clock of livenessMonitor.
+	// mayLoseIncarnation says that a fault can have ended it. swappedIncarnation has made the last swap since that fault.
+	incarnation, swappedIncarnation types.IncarnationID
+	incarnationAt                   time.Duration
+	mayLoseIncarnation              bool
+	// markedUntil is when the incarnation was last marked as a standby's, on that clock.
+	markedUntil time.Duration
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
-	// hasStoredFalseLead says that the host has finalized a future block with a slow clock. correctLeadCount counts its blocks as an active validator since.
-	hasStoredFalseLead bool
-	correctLeadCount   int
 }
 
-// Effect is a message, or with Kind 0 a change to the disk or to tmpfs.
+// Effect is a message, or with Kind 0 a change to the disk, to tmpfs or to a digest store.
 type Effect struct {
 	Kind wire.Kind
-	// IsSync marks an fsync.
+	// IsSync marks an fsync, or a write to a digest store.
 	IsSync bool
 }
 
@@ -72,6 +74,12 @@ type plannedCrash struct {
 func (c *Cluster) AddHost(node types.NodeID) *Host {
 	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
 	h.home, h.Limits = vfs.NewCrashableMem(), c.config.Limits
+	if h.volatileStore = newDigestStore(false); c.config.PersistentKeys.Has(node) {
+		h.PersistentStore = newDigestStore(true)
+		for _, other := range c.listHosts(func(other *Host) bool { return other.Node == node }) {
+			h.PersistentStore = other.PersistentStore
+		}
+	}
 	if c.config.SelectStorage != nil {
 		h.storage = c.config.SelectStorage(h.index)
 	}
@@ -142,6 +150,9 @@ func (h *Host) CutPower() {
 	h.cluster.recordEvent("power_loss", h)
 	h.home = cloneSynced(h.home)
 	h.isPowered, h.disk, h.tmpfs = false, h.cluster.cloneAfterPowerLoss(h.disk), vfs.NewMem()
+	if h.volatileStore = newDigestStore(false); h.PersistentStore == nil {
+		h.recordIncarnationFault()
+	}
 }
 
 // Backup is an immutable copy of a disk. The zero value is an empty disk.
@@ -150,7 +161,7 @@ type Backup struct{ disk *vfs.MemFS }
 // TakeBackup copies the disk as a block device snapshot would.
 func (h *Host) TakeBackup() Backup { return Backup{disk: cloneSynced(h.disk)} }
 
-// Restore kills the process and replaces the disk. tmpfs is unchanged.
+// Restore kills the process and replaces the disk. tmpfs and the digest stores are unchanged.
 func (h *Host) Restore(backup Backup) {
 	h.Kill()
 	if h.cluster.recordEvent("restore", h); int(h.Node) < len(h.cluster.Genesis.Validators) && h.cluster.Registry().Set.Find(h.Node) == nil {
@@ -158,6 +169,7 @@ func (h *Host) Restore(backup Backup) {
 	}
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
 	h.restoreCount++
+	h.recordIncarnationFault()
 	if backup.disk != nil {
 		h.disk = cloneSynced(backup.disk)
 	}

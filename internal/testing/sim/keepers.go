@@ -37,8 +37,8 @@ func (c *Cluster) hasKeeper(member string, ingress *Host) bool {
 		countKeepers(registry.ListArchiveNodeIDs(), "") >= registry.GetArchiveMajority()
 }
 
-// hasLostKeepers reports whether member has lost its keepers for good. Its own correct nodes and a correct
-// majority of the archive nodes have all left, and so no end of a fault can help it.
+// hasLostKeepers reports whether member has lost its keepers for good. A correct majority of the archive
+// nodes has left, and so have its own correct nodes with its old IDs. No end of a fault can help it.
 func (c *Cluster) hasLostKeepers(member string) bool {
 	registry := c.Registry()
 	isLost := func(node types.NodeID) bool {
@@ -46,8 +46,13 @@ func (c *Cluster) hasLostKeepers(member string) bool {
 		return !isActing || c.config.Byzantine.Has(node) ||
 			!slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.Node == node && h.IsRunning() })
 	}
-	return registry.NextVersion().Rules().HasKeepers && len(slices.DeleteFunc(registry.ListMemberNodes(member), isLost)) == 0 &&
-		len(slices.DeleteFunc(registry.ListArchiveNodeIDs(), isLost)) < registry.GetArchiveMajority()
+	// A node imports pruned IDs only from a majority of the archive nodes.
+	isLostOrIncomplete := func(node types.NodeID) bool {
+		return isLost(node) || !slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.Node == node && h.canAttest(member) })
+	}
+	return registry.NextVersion().Rules().HasKeepers &&
+		len(slices.DeleteFunc(registry.ListArchiveNodeIDs(), isLost)) < registry.GetArchiveMajority() &&
+		len(slices.DeleteFunc(registry.ListMemberNodes(member), isLostOrIncomplete)) == 0
 }
 
 func (r *request) getMember() string { return string(r.transaction.Member) }

@@ -7,17 +7,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/replica/consensus/recovery"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-const restoredFoundersIssue = "Restored founders that no later validator reaches can fork the ledger."
+const restoredFoundersIssue = "Restored founders can fork the ledger beside one surviving incarnation."
 
 // dialUnlisted runs the mesh's unlisted session.
 func (s *Script) dialUnlisted(dialer, acceptor *Host) {
@@ -42,6 +38,7 @@ func TestRestoredFounderSignsNothingAfterALaterValidatorHasDialedIt(t *testing.T
 	restore()
 	s.RunFor(Slot / 2) // The longest dial backoff
 	s.dialUnlisted(later, founder)
+	s.RunFor(ReactionTime)
 	s.requireNoSignatureFor(10*Slot, founder)
 	rebootHosts([]*Host{founder})
 	s.requireNoSignatureFor(10*Slot, founder)
@@ -77,7 +74,7 @@ func TestRestoredFoundersOfAnyNumberWaitForALaterValidatorsDial(t *testing.T) {
 	t.Parallel()
 	for _, founderCount := range []int{4, 7} {
 		s, founders, later := restoreFoundersOfAnEndedEra(t, founderCount)
-		s.requireNoSignatureFor(Slot/2, founders...) // The longest dial backoff
+		s.requireWaitFor(Slot/2, founders...) // The longest dial backoff
 		s.dialUnlisted(later, founders[0])
 		height := founders[1].Height()
 		if s.RunFor(20 * Slot); slices.ContainsFunc(founders, func(h *Host) bool { return h.HasRole(peers.RoleActive) }) {
@@ -88,66 +85,28 @@ func TestRestoredFoundersOfAnyNumberWaitForALaterValidatorsDial(t *testing.T) {
 
 // No dial reaches the founder, as on a machine with another address. Its disk image is seconds old.
 func TestRestoredFounderThatNobodyDialsDoesNotFinalizeAlone(t *testing.T) {
-	knownissue.ExpectFailure(t, restoredFoundersIssue, "has ended its first query", func(t *testing.T) {
-		s, founders, _ := restoreFoundersOfAnEndedEra(t, 1)
-		s.requireNoSignatureFor(20*Slot, founders...)
-	})
+	s, founders, _ := restoreFoundersOfAnEndedEra(t, 1)
+	s.requireWaitFor(20*Slot, founders...)
 }
 
-// No validator joins, so no rule on new validators can prevent this fork.
 func TestRecentImageOfAnUnchangedSetLosesNoBlock(t *testing.T) {
-	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(1)})
-		restore := planHomeRestore(s.Hosts[0])
-		s.WaitForBlocks(5, s.Hosts...)
-		restore()
-		s.RunFor(20 * Slot)
-	})
-}
-
-// requireWaitAfterOldFileRestore adds a validator, and calls restore for the only founder. Its data then has both
-// indications that stop recovery: copied files, and an age above MaxOutage.
-func (s *Script) requireWaitAfterOldFileRestore(restore func()) {
-	s.t.Helper()
-	founder := s.Hosts[0]
-	s.WaitWithin(stepTimeout, "version 4", func() bool { return s.Height() > 0 && s.Registry().Version >= 4 })
-	s.addValidator(0, 10)
-	s.cutAllPowerFor(recovery.MaxOutage)
-	founder.IsDataCopied = true
-	restore()
-	s.DropKinds() // The deadlines do not apply.
-	s.RunFor(20 * Slot)
-	if !founder.HasRole(peers.RoleSyncing) {
-		s.t.Error("the founder has ended its first query")
-	}
-}
-
-func TestFounderWithAHomeFromBeforeTheLaunchDoesNotFinalizeAlone(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(1)})
-	s.requireWaitAfterOldFileRestore(func() {
-		founder := s.Hosts[0]
-		founder.Restore(Backup{})
-		founder.home = vfs.NewCrashableMem()
-		founder.Start()
-	})
+	restore := planHomeRestore(s.Hosts[0])
+	s.WaitForBlocks(5, s.Hosts...)
+	restore()
+	s.requireNoPermitFor(20 * Slot)
 }
 
-func requireWaitAfterRestoreOfVersion(t *testing.T, version uint32) {
+// The founder launches with a copy of its keys, and the unused original starts later.
+func TestUnusedHomeOfAFounderDoesNotFinalizeAlone(t *testing.T) {
 	t.Parallel()
-	s := NewScriptAtGenesis(t, Config{GenesisVersion: version, Stakes: EqualStakes(1)})
-	s.WaitForBlocks(1, s.Hosts...)
-	if tipVersion := s.Hosts[0].Replica().Chain.Finality().Header.Version; uint32(tipVersion) != version {
-		t.Fatalf("the backup's tip has protocol version %d, expected %d", tipVersion, version)
-	}
-	s.requireWaitAfterOldFileRestore(planHomeRestore(s.Hosts[0]))
-}
-
-func TestFounderWithABackupOfVersion4DoesNotFinalizeAlone(t *testing.T) {
-	requireWaitAfterRestoreOfVersion(t, 4)
-}
-
-func TestFounderWithABackupOfVersion3DoesNotFinalizeAlone(t *testing.T) {
-	requireWaitAfterRestoreOfVersion(t, 3)
+	s := NewScriptAtGenesis(t, Config{Stakes: EqualStakes(1), HasEmptyRegistry: true})
+	s.confirmDisks(s.Hosts[0])
+	s.addValidator(0, 10)
+	unused := s.AddHost(0)
+	s.Isolate(unused)
+	unused.Start()
+	s.requireWaitFor(20*Slot, unused)
 }
 
 func TestForgedProofOfAnUnlistedDialerDoesNotStopRecovery(t *testing.T) {
@@ -161,6 +120,7 @@ func TestForgedProofOfAnUnlistedDialerDoesNotStopRecovery(t *testing.T) {
 		other.RunFor(ReactionTime)
 	}, func() { isDone = true })
 	s.WaitWithin(Slot/4, "end of the session", func() bool { return isDone })
+	s.confirmDisks(s.Hosts[0])
 	s.requireFinalityWithin(finalityTarget)
 }
 
@@ -213,7 +173,7 @@ func TestDamagedCheckpointIsRepairedFromItsCopy(t *testing.T) {
 
 // Only one validator saw the finalizing certificate, and wrote its checkpoint. The others need its vote again.
 func TestCheckpointOfAJustifiedBlockDoesNotStopItsFinalization(t *testing.T) {
-	s := NewScriptAtGenesis(t, Config{})
+	s := NewScriptAtGenesis(t, Config{Stakes: []uint64{24, 26, 26, 24}})
 	s.WaitForBlocks(1, s.Hosts...)
 	victim, view := s.Hosts[0], s.Hosts[0].View()
 	restore, undo := planRestore(victim), s.DropFinalizingVotes()
@@ -248,28 +208,7 @@ func TestRestoredFounderWaitsForTheHeightOfAConnectedNode(t *testing.T) {
 	s.WaitForRole(peers.RoleActive, later)
 	undo := s.Drop(func(m *Message) bool { return m.From == later })
 	restore()
-	s.requireNoSignatureFor(2*Slot, founder)
+	s.requireWaitFor(2*Slot, founder)
 	undo()
 	s.CheckConvergence()
-}
-
-// Commit 3c61a0d sends odd nonces, and closes the connection on a reply with flags.
-func TestRepliesOfVersion3HaveNoFlagsForAnEarlierRelease(t *testing.T) {
-	s := NewScriptAtGenesis(t, Config{GenesisVersion: 3})
-	flagsByNonce := map[protocol.Nonce]protocol.ReplyFlags{}
-	s.Drop(func(m *Message) bool {
-		var reply protocol.QueryReply
-		if m.Kind == wire.KindQueryReply && codec.Decode(m.Payload, &reply) == nil {
-			flagsByNonce[reply.Nonce] = reply.ReplyFlags
-		}
-		return m.Kind == wire.KindQueryReply
-	})
-	s.RunFor(Slot)
-	for _, nonce := range []protocol.Nonce{1, protocol.NewNonce(1)} {
-		s.Deliver(s.Hosts[1], wire.KindQuery, &protocol.Query{Nonce: nonce}, s.Hosts[0])
-		s.RunFor(Slot / 4)
-		if flags, hasReply := flagsByNonce[nonce]; !hasReply || flags != (protocol.ReplyFlags{HasOriginalDisk: nonce != 1}) {
-			t.Errorf("nonce %d: hasReply is %t with flags %+v, expected flags only for an even nonce", nonce, hasReply, flags)
-		}
-	}
 }

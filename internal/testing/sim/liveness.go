@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -32,8 +31,9 @@ type livenessMonitor struct {
 	// hosts are all healthy and connected. It ignores passive instances.
 	connectedAt map[[2]types.NodeID]time.Duration
 
-	// isCurrentObserver has the last result of requiresCurrentState for each process.
-	isCurrentObserver map[wire.Peer]bool
+	// waitingSince is when a connected quorum lost its last possible permit. It is valid if isWaiting.
+	isWaiting    bool
+	waitingSince time.Duration
 
 	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
 	targetTicks []time.Duration
@@ -73,8 +73,8 @@ func (h *Host) isPassiveInstance() bool {
 }
 
 func (h *Host) isHealthy() bool {
-	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.Limits == h.cluster.config.Limits &&
-		h.ClockOffset.Abs() <= maxClockError
+	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.getStore().Delay == 0 && h.process.storeDelayEndsAt <= h.cluster.Elapsed() &&
+		h.Limits == h.cluster.config.Limits && h.ClockOffset.Abs() <= maxClockError
 }
 
 func (c *Cluster) checkLiveness() {
@@ -82,48 +82,15 @@ func (c *Cluster) checkLiveness() {
 	previousClock := m.clock
 	c.advanceDeadlineClock()
 	c.updateConnectivity()
-	if m.isCurrentObserver == nil {
-		m.isCurrentObserver = map[wire.Peer]bool{}
-	}
 	for _, h := range c.listHosts((*Host).IsRunning) {
-		if !h.HasRole(peers.RoleSyncing) && !h.HasRole(peers.RoleObserver) {
-			m.isCurrentObserver[h.process.peer] = false
-		}
-		// A joining validator can have current state in the next era. Its own claim can only start a deadline earlier.
-		if p := h.process; h.HasRole(peers.RoleObserver) && p.isCurrent != (p.requiresCurrentState() || p.replica.Consensus.HasCurrentState()) {
-			p.isCurrent, p.currentAt = !p.isCurrent, m.clock
-		}
-		if (h.HasRole(peers.RoleSyncing) || h.HasRole(peers.RoleRecovering)) && !h.isPassiveInstance() {
-			h.process.recordNextSet()
-		}
-		if h.HasRole(peers.RoleActive) && h.vouchedProcess != h.process {
-			h.vouchedProcess, h.vouchedAt = h.process, m.clock
-		}
+		h.process.observeIncarnation()
 	}
+	c.measureRequiredWait()
 	if m.clock > previousClock {
 		c.recordTargetTick()
 	}
 	c.checkFinalityGap(finalityDeadline, m.clock-finalityDeadline, PropertyLiveness)
 	c.checkFinalityGap(finalityTarget, m.findTargetStart(finalityTarget), PropertyTargets)
-}
-
-// requiresCurrentState runs in each tick for an observer. It reports whether rule 12 certainly gives it current state:
-// it is the only host of a joining key, and no block that ends its era was proposed before its first query ended.
-func (p *process) requiresCurrentState() bool {
-	c, m, registry := p.cluster, &p.cluster.liveness, p.replica.Chain.Registry()
-	if _, isKnown := m.isCurrentObserver[p.peer]; !isKnown {
-		for _, proposal := range c.signatures.proposals {
-			addCondition(m.isCurrentObserver, p.peer, !proposal.Header.EndsEra || proposal.View.Era() < registry.Set.Era())
-		}
-		addCondition(m.isCurrentObserver, p.peer, !p.replica.Chain.Finality().Header.EndsEra)
-	}
-	node := p.host.Node
-	validator := registry.FindValidator(node)
-	_, isListed := registry.FindNodeByKey(p.replica.Consensus.TransportKey.PublicKey())
-	isJoining := isListed && validator != nil && p.replica.Consensus.Signer.HasKey(validator.Key) && registry.Set.Find(node) == nil
-	hasOtherHost := slices.ContainsFunc(c.Hosts, func(other *Host) bool { return other != p.host && other.Node == node })
-	addCondition(m.isCurrentObserver, p.peer, isJoining && len(validator.Addresses) <= 1 && !hasOtherHost)
-	return m.isCurrentObserver[p.peer]
 }
 
 func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property) {
@@ -132,13 +99,11 @@ func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property
 	}
 }
 
-// recordTargetTick omits the waits that rules 7 and 12 require. Only the full deadlines bound those.
+// recordTargetTick omits the wait for a failed leader that rule 7 requires. Only the full deadlines bound that.
 func (c *Cluster) recordTargetTick() {
-	m := &c.liveness
-	switch {
-	case m.excusedTime+m.targetExcusedTime < maxViewDuration && c.hasLeaderFailed():
+	if m := &c.liveness; m.excusedTime+m.targetExcusedTime < maxViewDuration && c.hasLeaderFailed() {
 		m.targetExcusedTime += tickInterval
-	case !slices.ContainsFunc(c.Hosts, (*Host).awaitsClaimedHeight):
+	} else {
 		m.targetTicks = append(m.targetTicks, m.clock)
 	}
 }
@@ -157,30 +122,6 @@ func (c *Cluster) hasLeaderFailed() bool {
 
 func sortPair(first, second types.NodeID) [2]types.NodeID {
 	return [2]types.NodeID{min(first, second), max(first, second)}
-}
-
-// awaitsClaimedHeight reports whether rule 12 may delay the first query of h, because it reaches at most a third
-// of the stake with current state, and a peer claims a later block or has stated no height.
-func (h *Host) awaitsClaimedHeight() bool {
-	if !h.HasRole(peers.RoleSyncing) || h.isByzantine() || h.isPassiveInstance() {
-		return false
-	}
-	p := h.process
-	if !p.replica.Peers.HasUnknownHeight() && p.replica.Peers.FindMaxHeight() <= h.Height() {
-		return false
-	}
-	var current types.Bitmap
-	for _, other := range h.cluster.listHosts((*Host).IsRunning) {
-		if _, isLinked := p.linkedAt[other.Node]; isLinked && other.process.isCurrent {
-			current.Add(other.Node)
-		}
-	}
-	// The digest of a validator that is a quorum alone counts only beside another validator's reply.
-	if h.vouchedProcess != p && p.listLinkedKeys(h.cluster.liveness.clock).Intersect(p.turn.Set.Indexes()).Count() == 1 {
-		current = nil
-	}
-	lacksCurrentStake := func(set *types.ValidatorSet) bool { return set != nil && !set.ExceedsThird(set.SumStake(current)) }
-	return lacksCurrentStake(p.turn.Set) || lacksCurrentStake(p.nextSet)
 }
 
 func (c *Cluster) advanceDeadlineClock() {
@@ -244,88 +185,42 @@ func (p *process) listLinkedKeys(since time.Duration) types.Bitmap {
 	return keys
 }
 
-// hasConnectedQuorum reports whether requiredHosts, which must be running, and a quorum have all been
-// connected to each other from before since.
+// hasConnectedQuorum reports whether requiredHosts, which must be running, and a quorum with a possible
+// permit have all been connected to each other from before since.
 func (c *Cluster) hasConnectedQuorum(since time.Duration, requiredHosts ...*Host) bool {
+	return c.hasClique(since, c.canPermit, requiredHosts...)
+}
+
+// hasClique is like hasConnectedQuorum for the keys that satisfy condition.
+func (c *Cluster) hasClique(since time.Duration, condition eraCondition, requiredHosts ...*Host) bool {
 	var required types.Bitmap
 	for _, h := range requiredHosts {
 		required.Add(h.Node)
 	}
-	var search func(clique []types.NodeID, next types.NodeID) bool
-	search = func(clique []types.NodeID, next types.NodeID) bool {
-		if int(next) == len(c.Signers) {
-			nodes := types.NewBitmap(clique...)
-			return c.canFinalize(nodes, since) && c.canRecoverInNextEra(nodes, since)
-		}
-		extended := append(slices.Clip(clique), next)
-		isClique := !slices.ContainsFunc(extended, func(member types.NodeID) bool {
-			connectedAt, isConnected := c.liveness.connectedAt[[2]types.NodeID{member, next}]
-			return !isConnected || connectedAt >= since
-		}) && !slices.ContainsFunc(requiredHosts, func(h *Host) bool { return !h.process.listLinkedKeys(since).Has(next) })
-		return (isClique && search(extended, next+1)) || (!required.Has(next) && search(clique, next+1))
+	isLinked := func(first, second types.NodeID) bool {
+		connectedAt, isConnected := c.liveness.connectedAt[sortPair(first, second)]
+		return isConnected && connectedAt < since
 	}
-	return search(nil, 0)
-}
-
-// canFinalize reports whether nodes can finalize in every era from the latest that one
-// of them knew at since. Validators that left may have finalized the change on their own.
-func (c *Cluster) canFinalize(nodes types.Bitmap, since time.Duration) bool {
-	for era := c.Registry().Set.Era(); c.canFinalizeUnder(c.history.sets[era][0], nodes, since); era-- {
-		if era == 0 || slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-			return nodes.Has(h.Node) && h.IsRunning() && h.View().Era() == era && h.process.eraEnteredAt <= since
-		}) {
-			return true
+	// Each of candidates is linked to all of clique. A further key never makes condition false.
+	var search func(clique types.Bitmap, candidates []types.NodeID) bool
+	search = func(clique types.Bitmap, candidates []types.NodeID) bool {
+		all := clique.Union(types.NewBitmap(candidates...))
+		if required.Subtract(all).Count() > 0 || !c.holdsInEachEra(condition, all, since) {
+			return false
 		}
-	}
-	return false
-}
-
-// canRecoverInNextEra reports whether each of nodes that recovers reaches repliers that satisfy rule 12 under
-// the set that follows its highest permitted block. To such a node, that era may have begun.
-func (c *Cluster) canRecoverInNextEra(nodes types.Bitmap, since time.Duration) bool {
-	return !slices.ContainsFunc(c.Hosts, func(h *Host) bool {
-		p := h.process
-		return nodes.Has(h.Node) && h.IsRunning() && p.nextSet != nil && p.nextSetAt > since && !c.canFinalizeUnder(p.nextSet, p.listLinkedKeys(since), since)
-	})
-}
-
-// recordNextSet runs in each tick for a host that recovers.
-func (p *process) recordNextSet() {
-	permittedView := types.View(p.replica.Consensus.GetHighestRound() / 2)
-	for _, link := range slices.Backward(p.cluster.signatures.permitted) {
-		if link.View() != permittedView {
-			continue
-		}
-		if block, result := p.replica.Chain.FindUnfinalized(link.Target.Hash); result != nil && block.Header.EndsEra {
-			// Rule 12 exempts a key that leaves, and current state except in the first query of a third of the stake.
-			set := result.Registry.Set
-			if own := set.Find(p.host.Node); own != nil && (!p.isCurrent || (p.host.HasRole(peers.RoleSyncing) && set.ReachesThird(own.Stake))) {
-				p.nextSet, p.nextSetAt = set, p.cluster.liveness.clock
-			}
-			return
-		}
-	}
-}
-
-// canFinalizeUnder reports whether nodes are a quorum of set that rule 12
-// has not kept waiting after since.
-func (c *Cluster) canFinalizeUnder(set *types.ValidatorSet, nodes types.Bitmap, since time.Duration) bool {
-	if !set.IsQuorum(set.SumStake(nodes)) {
-		return false
-	}
-	var validators, current types.Bitmap
-	for _, h := range c.Hosts {
-		if nodes.Has(h.Node) && set.Find(h.Node) != nil {
-			if validators.Add(h.Node); (h.IsRunning() && h.process.isCurrent && h.process.currentAt <= since) || h.hasConfirmationAttemptsSince(since) {
-				current.Add(h.Node)
+		for index, next := range candidates {
+			others := slices.Delete(slices.Clone(candidates), index, index+1)
+			if linked := slices.DeleteFunc(slices.Clone(others), func(other types.NodeID) bool { return !isLinked(next, other) }); len(linked) < len(others) {
+				return search(clique.Union(types.NewBitmap(next)), linked) || search(clique, others)
 			}
 		}
+		return true
 	}
-	// The digest of a validator that is a quorum alone counts only beside another validator's reply.
-	lacksCurrentState := func(h *Host) bool {
-		return current.Has(h.Node) && h.IsRunning() && (h.vouchedProcess != h.process || h.vouchedAt > since) &&
-			validators.Count() == 1 && !h.hasConfirmationAttemptsSince(since)
+	var candidates []types.NodeID
+	for key := range types.NodeID(len(c.Signers)) {
+		if isLinked(key, key) && !slices.ContainsFunc(requiredHosts, func(h *Host) bool { return !h.process.listLinkedKeys(since).Has(key) }) {
+			candidates = append(candidates, key)
+		}
 	}
-	return (validators.Count() == len(set.Validators()) && !c.awaitsLatestConfirmation(since)) ||
-		(set.ExceedsThird(set.SumStake(current)) && !slices.ContainsFunc(c.Hosts, lacksCurrentState))
+	return search(nil, candidates)
 }

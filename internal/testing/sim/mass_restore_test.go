@@ -2,67 +2,25 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
-// requireNoSignatureFor ends the test if one of hosts completes its first query within duration.
-func (s *Script) requireNoSignatureFor(duration time.Duration, hosts ...*Host) {
-	s.t.Helper()
-	if s.RunUntil(duration, func() bool {
-		return slices.ContainsFunc(hosts, func(h *Host) bool { return !h.HasRole(peers.RoleSyncing) })
-	}) {
-		s.t.Fatalf("one of %v has ended its first query%v", hosts, (*hostSummary)(s.Cluster))
-	}
-}
-
-func (s *Script) requireWaitingReason(h *Host, expected string) {
-	s.t.Helper()
-	if reason := h.Replica().Consensus.BuildReport().WaitingReason; !strings.Contains(reason, expected) {
-		s.t.Errorf("waiting reason of %v is %q, expected it to contain %q", h, reason, expected)
-	}
-}
-
-func (s *Script) requireFinalityWithin(timeout time.Duration) {
-	s.t.Helper()
-	height := s.Height()
-	s.WaitWithin(timeout, "finality", func() bool { return s.Height() > height })
-}
-
-// planRestore takes backups of hosts, and returns a function that restores and starts them.
-func planRestore(hosts ...*Host) (restore func()) {
-	var backups []Backup
-	for _, h := range hosts {
-		backups = append(backups, h.TakeBackup())
-	}
-	return func() {
-		for index, h := range hosts {
-			h.Restore(backups[index])
-		}
-		for _, h := range hosts {
-			h.Start()
-		}
-	}
-}
-
-func (s *Script) dropBlockTransfers() (undo func()) {
-	return s.DropKinds(wire.KindSyncResponse, wire.KindSnapshotResponse, wire.KindPieceResponse)
-}
-
 func TestRestoredMajorityWaitsForTheIntactValidator(t *testing.T) {
 	for name, disable := range map[string]func(*Script, *Host) (undo func()){
-		"isolated":       func(s *Script, h *Host) func() { return s.Isolate(h) },
-		"paused":         func(_ *Script, h *Host) func() { h.Pause(); return h.Resume },
-		"rebooted":       func(_ *Script, h *Host) func() { h.CutPower(); return h.Start },
+		"isolated": func(s *Script, h *Host) func() { return s.Isolate(h) },
+		"paused":   func(_ *Script, h *Host) func() { h.Pause(); return h.Resume },
+		"rebooted": func(s *Script, h *Host) func() {
+			h.CutPower()
+			return func() { h.Start(); s.confirmDisks(h) }
+		},
 		"slow to upload": func(s *Script, _ *Host) func() { return s.dropBlockTransfers() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,8 +29,9 @@ func TestRestoredMajorityWaitsForTheIntactValidator(t *testing.T) {
 			s.WaitForBlocks(6, s.Hosts...)
 			undo := disable(s, s.Hosts[3])
 			restore()
-			s.requireNoSignatureFor(30*Slot, s.Hosts[:3]...)
-			s.requireWaitingReason(s.Hosts[0], "largest missing: [3]")
+			if s.requireWaitFor(30*Slot, s.Hosts[:3]...); name != "slow to upload" {
+				s.requireWaitingReason(s.Hosts[0], "largest absent: [3]")
+			}
 			undo()
 			s.requireFinalityWithin(finalityDeadline)
 			s.CheckConvergence()
@@ -87,7 +46,7 @@ func TestIntactValidatorsThatLagDoNotCompleteARecovery(t *testing.T) {
 	s.Hosts[1].Pause()
 	restore()
 	heal()
-	s.requireNoSignatureFor(30*Slot, s.Hosts[0])
+	s.requireWaitFor(30*Slot, s.Hosts[0])
 	s.Hosts[1].Resume()
 	s.CheckConvergence()
 }
@@ -104,7 +63,7 @@ func TestRestoredFoundersDoNotContinueAnEndedEra(t *testing.T) {
 		h.home = vfs.NewCrashableMem()
 	}
 	restore()
-	s.requireNoSignatureFor(30*Slot, founders...)
+	s.requireWaitFor(30*Slot, founders...)
 	heal()
 	s.CheckConvergence()
 }
@@ -122,7 +81,7 @@ func TestVerifiedFinalityProofStopsAllRestoredValidators(t *testing.T) {
 	s.requireWaitingReason(s.Hosts[0], "which a peer has proven to be final")
 }
 
-// One kept checkpoint stops the others too, since its node does not reply.
+// One kept checkpoint stops a mass restart, even after a false confirmation.
 func TestErasedNetworkDoesNotStartAgainBelowACheckpoint(t *testing.T) {
 	s := startScript(t, Config{})
 	s.WaitForBlocks(4, s.Hosts...)
@@ -133,9 +92,11 @@ func TestErasedNetworkDoesNotStartAgainBelowACheckpoint(t *testing.T) {
 		}
 	}
 	rebootHosts(s.Hosts)
-	s.requireNoSignatureFor(30*Slot, s.Hosts...)
+	s.requireNoSignatureFor(10*Slot, s.Hosts[0])
 	s.requireWaitingReason(s.Hosts[0], "checkpoint or stored proofs")
-	s.requireWaitingReason(s.Hosts[1], "largest missing: [0]")
+	s.confirmDisks(s.Hosts[1])
+	s.requireNoPermitFor(20 * Slot)
+	s.requireWaitingReason(s.Hosts[1], "largest absent: [0]")
 }
 
 func TestOnlyValidatorDoesNotReplaceBlocksThatItsWatermarksProve(t *testing.T) {
@@ -151,7 +112,7 @@ func TestOnlyValidatorDoesNotReplaceBlocksThatItsWatermarksProve(t *testing.T) {
 	s.requireWaitingReason(h, "checkpoint or stored proofs")
 }
 
-// A node that is behind its checkpoint's era answers no query, and all need its reply.
+// A node that is behind its checkpoint's era approves nothing, and a mass restart needs it.
 func TestTotalPowerLossEndsWithANodeBehindItsCheckpoint(t *testing.T) {
 	s := startScript(t, Config{})
 	s.waitForEraEndingProposal(1)
@@ -160,38 +121,64 @@ func TestTotalPowerLossEndsWithANodeBehindItsCheckpoint(t *testing.T) {
 	if rebootHosts(s.Hosts); s.Hosts[0].Replica().Trust.FindCheckpointAhead() == nil {
 		t.Fatal("the erased node is not behind its checkpoint's era")
 	}
+	s.confirmDisks(s.Hosts[1])
 	s.requireFinalityWithin(finalityTarget)
 }
 
-func TestConfirmedThirdEndsTheWaitForALostValidator(t *testing.T) {
-	s := startScript(t, Config{})
-	restore := planRestore(s.Hosts[2])
-	s.WaitForBlocks(3, s.Hosts...)
-	s.Hosts[3].CutPower()
-	rebootHosts(s.Hosts[:2])
+// The restored 40% could sign with each of the other two, if a mass restart needed only a quorum.
+func TestRestoredValidatorDoesNotResumeWithALaggingOne(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	restore, heal := planHomeRestore(s.Hosts[0]), s.Isolate(s.Hosts[1])
+	s.WaitForBlocks(4, s.Hosts[0], s.Hosts[2])
+	healIntact := s.Isolate(s.Hosts[2])
 	restore()
-	s.requireNoSignatureFor(3*Slot, s.Hosts[:3]...)
-	if s.Hosts[2].ConfirmIntactDisk() {
-		t.Fatal("a node whose digest contradicts its disk has accepted the confirmation")
-	}
-	if !s.Hosts[0].ConfirmIntactDisk() {
-		t.Fatal("an intact node has refused the confirmation")
-	}
-	s.requireNoSignatureFor(10*Slot, s.Hosts[:3]...)
-	s.Hosts[1].ConfirmIntactDisk()
-	s.requireFinalityWithin(finalityTarget)
+	heal()
+	s.allowRequiredWaits()
+	s.RunFor(20 * Slot)
+	healIntact()
 	s.CheckConvergence()
 }
 
-// Promise 5 asks for finality here. The two nodes cannot tell this run from one in which they were
-// restored and the others hold later blocks, where promise 1 forbids it.
-func TestRebootedQuorumFinalizesWithoutTheOtherValidators(t *testing.T) {
-	knownissue.ExpectFailure(t, "A rebooted quorum waits for the other validators.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{45, 40, 5, 5, 5}})
-		for _, h := range s.Hosts {
-			h.CutPower()
+// The founders cannot tell their images, of any age, from a reboot. No later validator dials them.
+func TestFoundersWithDiskImagesWait(t *testing.T) {
+	t.Parallel()
+	for _, founderCount := range []int{1, 4} {
+		for _, outage := range []time.Duration{0, time.Hour} {
+			s := NewScript(t, Config{Stakes: EqualStakes(founderCount)})
+			founders := slices.Clone(s.Hosts)
+			var restores []func()
+			for _, h := range founders {
+				restores = append(restores, planHomeRestore(h))
+			}
+			s.addValidator(0, 10)
+			s.cutAllPowerFor(outage)
+			s.allowRequiredWaits()
+			for _, restore := range restores {
+				restore()
+			}
+			s.RunFor(20 * Slot)
+			s.requireWaitingReason(founders[0], noPermitReason)
 		}
-		rebootHosts(s.Hosts[:2])
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	}
+}
+
+// Validator 3 has kept its incarnation, and stopped before the later validator joined. It has the messages of a power cut.
+func TestRestoredFoundersBesideALaggingOneDoNotFork(t *testing.T) {
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) { restoreFoundersBesideALaggingOne(t, false) })
+}
+
+func TestRestoredFoundersBesideALaggingOneWaitWithoutMassRestarts(t *testing.T) {
+	restoreFoundersBesideALaggingOne(t, true)
+}
+
+func restoreFoundersBesideALaggingOne(t *testing.T, disablesMassRestart bool) {
+	s := startScript(t, Config{DisablesMassRestart: disablesMassRestart})
+	s.Hosts[3].Kill()
+	restores := []func(){planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1]), planHomeRestore(s.Hosts[2]), s.Hosts[3].Start}
+	s.addValidator(0, 10).CutPower()
+	s.allowRequiredWaits()
+	for _, restore := range restores {
+		restore()
+	}
+	s.RunFor(20 * Slot)
 }

@@ -32,33 +32,28 @@ type process struct {
 	random    *rand.Rand
 	startedAt time.Duration
 	turn      schedule.Turn
-	// initialView is the view of the first turn.
-	initialView types.View
-	endpoints   []*endpoint
-	dials       dialState
-	scheme      *meteredScheme
+	endpoints []*endpoint
+	dials     dialState
+	scheme    *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
 	// laneJobs replaces lanes under Hardware or a limited CPU. The running job waits for the disk until
 	// blockedUntil.
 	laneJobs     [loop.LaneCount][]laneJob
 	blockedUntil time.Duration
+	// storeDelayEndsAt is when the last job that a slow digest store has delayed runs.
+	storeDelayEndsAt time.Duration
 	// unexecutedBytes of bulk data have arrived, and no job has paid for them yet.
 	unexecutedBytes int
 	// unindexedBytes are those of votes and evidence, which only the slasher handles.
 	unindexedBytes int
-	// On the clock of livenessMonitor: when isCurrent was last set, and when the process
-	// last entered an era and was near the tip in its proper role.
-	currentAt, eraEnteredAt, caughtUpAt time.Duration
-	// isCurrent holds while the process is active, or recovers with a matching digest (rule 12).
-	isCurrent bool
-	// isIntact says that the operator may confirm the disk. confirmationAttemptedAt is the first attempt
-	// of the latest halt in which there was one, on the clock of livenessMonitor.
-	isIntact                bool
+	// On the clock of livenessMonitor: when the process last changed its role, entered an era,
+	// and was near the tip in its proper role.
+	roleAt, eraEnteredAt, caughtUpAt time.Duration
+	// confirmationAttemptedAt is the operator's first attempt in the latest halt in which there was one, on that clock.
 	confirmationAttemptedAt time.Duration
-	// nextSet follows a permitted block that the process held at nextSetAt, while it recovered.
-	nextSet   *types.ValidatorSet
-	nextSetAt time.Duration
+	// confirmedEntry, unless nil, is the key's registry entry when the present incarnation accepted a confirmation.
+	confirmedEntry *types.IncarnationID
 	// linkedAt has the keys whose voting instances the process is connected to, while it and they are healthy.
 	linkedAt map[types.NodeID]time.Duration
 	// adversary is nil unless the key is Byzantine.
@@ -92,7 +87,7 @@ func (p *process) openReplica() {
 		FS: p.wrapFS(disk), Directory: directory, Digest: signer.Digest{FS: p.wrapFS(h.tmpfs), Path: digestPath}, HaltMarkerPaths: []string{digestPath},
 		Checkpoint:     checkpointfile.File{FS: p.wrapFS(h.home), Path: checkpointPath},
 		BlockGroupSize: h.getBlockGroupSize(), OnTurn: p.handleTurn, OnRole: p.handleRole, Tuning: c.buildTuning(),
-		MaxVersion: c.config.MaxVersion, IsDataCopied: h.IsDataCopied,
+		MaxVersion: c.config.MaxVersion, DigestStores: p.buildStores(),
 	})
 	if err == nil && c.config.Hardware == nil {
 		err = p.openIngress()
@@ -104,31 +99,21 @@ func (p *process) openReplica() {
 		return
 	}
 	p.replica.Syncer.SnapshotIntervalBlocks = c.config.SnapshotIntervalBlocks
-	// Open leaves a rollback marker if the digest does not match the disk.
-	_, err = h.tmpfs.Stat(digestPath)
-	_, markerErr := disk.Stat(disk.PathJoin(directory, replica.WatermarksFile+signer.RollbackMarkerSuffix))
-	p.isCurrent, p.currentAt = err == nil && markerErr != nil, c.liveness.clock
-	if p.isIntact = !h.isRolledBack && markerErr != nil; markerErr == nil && h.restoreCount == 0 && h.isCorrect() {
+	_, err = disk.Stat(disk.PathJoin(directory, replica.WatermarksFile+signer.RollbackMarkerSuffix))
+	if err == nil && h.restoreCount == 0 && h.isCorrect() && !h.sharesStore() && !c.untrustedKeys.Has(h.Node) {
 		c.reportViolation(PropertyLiveness, "%v has recorded a rollback of an intact disk", h)
 	}
+	p.observeIncarnation()
 	p.observeChain()
 	p.replica.Start()
 }
 
 func (p *process) handleTurn(turn schedule.Turn) {
-	if p.turn.Schedule == nil {
-		p.initialView = turn.View
-	}
 	if turn.View.Era() != p.turn.View.Era() {
 		p.eraEnteredAt = p.cluster.liveness.clock
 	}
 	if p.turn = turn; p.cluster.onTurn != nil {
 		p.cluster.onTurn(p)
-	}
-	// A validator with a third of the stake discards its digest if views have ended without this disk.
-	isLarge := turn.Set.ReachesThird(turn.Set.SumStake(types.NewBitmap(p.host.Node)))
-	if isLarge && p.host.vouchedProcess != p && p.replica.Peers.Role() == peers.RoleSyncing && turn.View > p.initialView+1 {
-		p.isCurrent = false
 	}
 	if p.adversary != nil {
 		p.replica.Pipeline.OrdersNothing = p.adversary.hasBehavior(RelayNothing)
@@ -137,14 +122,8 @@ func (p *process) handleTurn(turn schedule.Turn) {
 }
 
 func (p *process) handleRole() {
-	switch {
-	case p.isStopped, p.host.HasRole(peers.RoleRecovering):
-	case p.host.HasRole(peers.RoleActive):
-		if p.host.isRolledBack = false; !p.isCurrent {
-			p.isCurrent, p.currentAt = true, p.cluster.liveness.clock
-		}
-	default:
-		p.isCurrent = false
+	if p.roleAt = p.cluster.liveness.clock; !p.isStopped && p.host.HasRole(peers.RoleActive) {
+		p.host.isRolledBack = false
 	}
 }
 
@@ -193,6 +172,10 @@ func (p *process) Run(lane loop.Lane, work, done func()) {
 		return
 	}
 	times.workAt = max(times.workAt, c.Elapsed()) + c.drawDelay(c.config.JobDuration+p.host.ExtraDelay/4)
+	if delay := p.host.getStore().Delay; delay > 0 && (lane == loop.LaneDisk || lane == loop.LaneDigestStore) {
+		times.workAt += delay
+		p.storeDelayEndsAt = max(p.storeDelayEndsAt, times.workAt)
+	}
 	p.After(times.workAt-c.Elapsed(), work)
 	if done != nil {
 		times.doneAt = max(times.doneAt, times.workAt+c.drawDelay(c.config.JobDuration/2))

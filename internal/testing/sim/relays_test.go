@@ -6,7 +6,6 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/testing/knownissue"
-	"marlowe.example/marrow/types"
 )
 
 // resetLink closes the connections between first and second at both ends, and fails their dials.
@@ -59,7 +58,7 @@ func TestValidatorRecoversThroughARelayAfterManyRestarts(t *testing.T) {
 	for range 10 {
 		h.Kill()
 		h.Start()
-		s.WaitWithin(finalityDeadline, "end of the first query", func() bool { return !h.HasRole(peers.RoleSyncing) })
+		s.WaitWithin(finalityDeadline, "end of the sync", func() bool { return !h.HasRole(peers.RoleSyncing) })
 	}
 	s.requireSteadyFinality()
 }
@@ -75,7 +74,7 @@ func TestRestoredValidatorRecoversThroughARelay(t *testing.T) {
 	s.requireSteadyFinality()
 }
 
-// Validator 1 is connected to neither instance, and its reply would complete a query.
+// Validator 1 is connected to neither instance, so only relays show it the primary.
 func TestSecondInstanceDoesNotTakeOverThroughARelay(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
 	second := s.AddHost(0)
@@ -88,33 +87,13 @@ func TestSecondInstanceDoesNotTakeOverThroughARelay(t *testing.T) {
 	}
 }
 
-// Validator 0 has one host. If it counted as a pair, the pairs would hold a third of the stake (rule 14).
-func TestRelayedStandbyCountsUnderItsOwnKey(t *testing.T) {
-	s := startScript(t, Config{})
-	standby := s.AddHost(2)
-	standby.Start()
-	s.WaitForRole(peers.RoleStandby, standby)
-	s.Cut(s.Hosts[2:3], s.ListOthers(s.Hosts[2], standby))
-	s.resetLink([]*Host{standby}, s.Hosts[:2])
-	s.RunFor(8 * Slot)
-	for _, h := range s.Hosts {
-		if actual := slices.Collect(h.Replica().Peers.ListRecentStandbys().All()); !slices.Equal(actual, []types.NodeID{standby.Node}) {
-			t.Errorf("%v lists the standbys %v, expected only key %d", h, actual, standby.Node)
-		}
-	}
-}
-
 func TestStandbyTakesOverThroughARelay(t *testing.T) {
-	knownissue.ExpectFailure(t, "A failover pair recovers only over direct connections.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
-		standby := s.AddHost(0)
-		standby.Start()
-		s.WaitForRole(peers.RoleStandby, standby)
-		s.resetLink([]*Host{s.Hosts[0], standby}, s.Hosts[1:2])
-		s.Hosts[0].Kill()
-		s.RunFor(Slot)
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
+	standby := s.startStandbys(0)[0]
+	s.resetLink([]*Host{s.Hosts[0], standby}, s.Hosts[1:2])
+	s.Hosts[0].Kill()
+	s.RunFor(Slot)
+	s.requireFinalityWithin(finalityDeadline)
 }
 
 // Validator 2 is connected only to the standby. Validator 1 reaches the primary, and so prevents a takeover.
@@ -126,7 +105,7 @@ func TestStandbyDoesNotHideItsRelayedPrimary(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := NewScript(t, Config{Stakes: EqualStakes(4)})
-			s.startSecondHosts(true, 0)
+			s.registerPairs(0)
 			s.Hosts[3].Kill()
 			s.requireSteadyFinality()
 			cutLink(s, s.Hosts[:1], s.Hosts[2:3])
@@ -136,26 +115,19 @@ func TestStandbyDoesNotHideItsRelayedPrimary(t *testing.T) {
 	}
 }
 
-// The primary stays active behind validator 1, while validators 2 and 3 complete the query of the standby.
-func TestRelayedPrimaryDoesNotDisplaceAConnectedInstanceThatVotes(t *testing.T) {
-	t.Parallel()
-	s := NewScript(t, Config{Stakes: EqualStakes(4)})
-	primary, validator := s.Hosts[0], s.Hosts[2]
-	standby := s.startSecondHosts(true, 0)[0]
-	prefersInstance := func(h *Host) bool {
-		peer, _ := validator.Replica().Peers.FindReachable(0)
-		return peer == h.Replica().Peers.SelfPeer()
-	}
-	s.resetLink([]*Host{primary}, []*Host{validator, standby})
-	s.RunFor(Slot)
-	s.WaitWithin(finalityDeadline, "route to the primary", func() bool { return prefersInstance(primary) })
-	s.resetLink([]*Host{primary}, s.Hosts[3:4])
-	s.WaitWithin(finalityDeadline, "takeover", func() bool { return standby.Replica().Peers.Role().CanVote() })
-	s.RunFor(Slot / 4)
-	if s.RunUntil(16*Slot, func() bool { return standby.Replica().Peers.Role().CanVote() && !prefersInstance(standby) }) {
-		t.Fatal("validator 2 prefers the relayed primary, expected the connected instance that votes")
-	}
+// The two instances cannot reach each other, and each lacks a link. They must not keep replacing each other.
+func TestDisconnectedInstancesSettleOnOneRegistration(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.registerPairs(0)[0]
+	s.resetLink([]*Host{primary}, []*Host{s.Hosts[2], standby})
 	s.requireSteadyFinality()
+	s.resetLink([]*Host{standby}, s.Hosts[3:4])
+	for range 4 {
+		s.requireSteadyFinality()
+	}
+	if era := s.Registry().Set.Era(); era > 5 {
+		t.Errorf("the registration has changed %d times, expected the takeover and at most 2 returns of each instance", era)
+	}
 }
 
 // Validator 0 is a quorum alone, and finalizes its own withdrawal. The others cannot tell that from a stall.

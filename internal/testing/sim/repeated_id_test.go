@@ -204,6 +204,7 @@ func TestPrunedIDsAreCopiedFromAQuarterOfTheStake(t *testing.T) {
 			h.Restore(Backup{})
 			h.Start()
 		}
+		s.WaitWithin(finalityDeadline, "confirmation", s.Hosts[1].ConfirmRolledBackDisk)
 		s.WaitForBlocks(2, s.Hosts...)
 		s.WaitWithin(40*Slot, "copy of all IDs", func() bool { return s.Hosts[1].process.index.Coverage().MissingIDHeight == 0 })
 	})

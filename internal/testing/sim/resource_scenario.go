@@ -23,7 +23,7 @@ func runResourceSeed(seed uint64, trace io.Writer) (c *Cluster) {
 	for range drawElement(c.random, 0, maxExtraInstanceCount) {
 		c.Schedule(Slot, c.AddHost(byzantine[0].Node).Start)
 	}
-	c.confirmDisksAfterHalts()
+	c.confirmDisksAfterHalts(confirmationDelay)
 	c.RunUntil(convergenceTimeout, func() bool { return c.Height() >= warmUpBlockCount })
 	c.monitorViews(correct)
 	for _, h := range byzantine {

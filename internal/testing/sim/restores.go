@@ -15,7 +15,7 @@ const maxRollbackTime = 6 * Slot
 // restoreHost uses an old, an empty, a damaged or another host's disk. If the fault
 // budget does not allow that, it only restarts the host.
 func (s *scenario) restoreHost(h *Host) {
-	if s.canAddFaulty(h.Node) {
+	if s.canRestore(h.Node) {
 		backups := s.backups[drawElement(s.random, h, h, drawElement(s.random, s.Hosts...))]
 		backup := drawElement(s.random, append([]Backup{{}}, backups...)...)
 		if s.mode == ModeWithin && s.drawBool(0.25) {
@@ -107,7 +107,7 @@ func (r *rollback) restoreNext() {
 	}
 	index := r.random.IntN(len(r.remaining))
 	h := r.remaining[index]
-	if !r.canAddFaulty(h.Node) {
+	if !r.canRestore(h.Node) {
 		r.Schedule(r.drawDuration(Slot/200), r.restoreNext)
 		return
 	}
@@ -117,7 +117,7 @@ func (r *rollback) restoreNext() {
 		h.process.deliverProofs()
 	}
 	r.Schedule(r.exposureTime, func() {
-		if r.canAddFaulty(h.Node) {
+		if r.canRestore(h.Node) {
 			h.Restore(r.backups[h])
 			h.Start()
 		}

@@ -32,7 +32,7 @@ const (
 // BeyondExemptions are the properties that need faulty stake below a third.
 var BeyondExemptions = []Property{
 	PropertyPermits, PropertyVotes, PropertySingleUse, PropertyAgreement, PropertyPenalty, PropertyLiveness,
-	PropertyTargets, PropertyWait, PropertyConvergence, PropertyNoFalseBlock,
+	PropertyFence, PropertyNoRequiredWait, PropertyTargets, PropertyWait, PropertyConvergence, PropertyNoFalseBlock,
 }
 
 // scenario is a cluster under random faults.
@@ -70,6 +70,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	config.CheckDuration = drawElement(random, 500*time.Microsecond, 1500*time.Microsecond, 3*time.Millisecond)
 	var paired types.Bitmap
 	if mode == ModeWithin {
+		config.Exempt = []Property{PropertyNoRequiredWait}
 		if config.SelectStorage = newStorageSelector(seed); config.SelectStorage != nil && len(config.Stakes) > types.MinArchiveCopies {
 			config.ArchiveNodeCount = types.MinArchiveCopies
 		}
@@ -82,6 +83,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 			config.Byzantine, paired = paired, nil
 		}
 	}
+	config.drawFencing(mode)
 	c = NewCluster(config)
 	defer c.reportPanic()
 	s.Cluster = c
@@ -89,9 +91,11 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	if mode == ModeBeyond {
 		s.confirmAllDisks()
 	} else {
-		s.confirmDisksAfterHalts()
+		s.confirmDisksAfterHalts(drawElement(s.random, 0, 0, 2*Slot, confirmationDelay))
 	}
-	s.splitPairs(paired)
+	if s.splitPairs(paired); config.MaxVersion != 0 {
+		s.Schedule(s.drawDuration(s.faultsEndAt/2), s.InstallNewestVersion)
+	}
 	if mode == ModeWithin && isLong && len(s.Hosts) > 1 && 2*len(s.Hosts) <= maxHostCount && s.drawBool(0.5) {
 		s.turnover = s.startTurnover()
 	}
@@ -129,6 +133,8 @@ func drawFaulty(random *rand.Rand, keyCount, maxCount int, isAllowed func(types.
 
 func (s *scenario) configureHosts() {
 	s.writeTrace("stakes %v, latency %v, job duration %v, faults end at %v", s.config.Stakes, s.config.Latency, s.config.JobDuration, s.faultsEndAt)
+	s.writeTrace("genesis version %d, empty registry %t, no mass restart %t, persistent keys %v", s.Genesis.Version,
+		s.config.HasEmptyRegistry, s.config.DisablesMassRestart, slices.Collect(s.config.PersistentKeys.All()))
 	s.writeTrace("limits %+v, tuning divisor %d", s.config.Limits, s.config.TuningDivisor)
 	for _, h := range s.Hosts {
 		if h.ClockOffset = s.drawDuration(maxClockError) - maxClockError/2; h.isCorrect() {
@@ -141,7 +147,7 @@ func (s *scenario) configureHosts() {
 		}
 		if s.mode == ModeBeyond {
 			// Validators ignore the sender of an invalid signature, which then cannot fork.
-			h.Behavior = h.Behavior&^(ForgePermits|SendBadShares|CorruptMessages) | Equivocate
+			h.Behavior = h.Behavior&^(ForgePermits|SendBadShares|CorruptMessages|VaryPermits) | Equivocate
 		}
 		s.writeTrace("%v is Byzantine with behavior %b", h, h.Behavior)
 	}
@@ -190,24 +196,27 @@ func (s *scenario) injectFaults() {
 
 // checkOutcome runs without new faults, although Byzantine hosts stay so.
 func (s *scenario) checkOutcome() {
-	var correct types.Bitmap
-	for _, h := range s.listHosts((*Host).isHealthy) {
-		correct.Add(h.Node)
-	}
-	// Recovery can depend on a Byzantine validator that never replies, until the operators confirm their disks.
-	canFinalize := func() bool { return s.canFinalizeUnder(s.Registry().Set, correct, s.liveness.clock) }
-	if s.mode == ModeBeyond || s.RunUntil(convergenceTimeout, canFinalize) {
-		if s.turnover != nil && !s.RunUntil(turnoverTimeout, func() bool { return s.turnover.isDone }) && !s.hasRequestWithoutKeepers() {
+	if s.turnover != nil {
+		isOver := func() bool { return s.turnover.isDone || s.waitsPermanently() }
+		if !s.RunUntil(turnoverTimeout, isOver) && !s.hasRequestWithoutKeepers() {
 			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
 		}
-		if s.CheckConvergence(); s.mode == ModeWithin && len(s.Violations) == 0 {
-			s.checkNormalService()
-		}
-	} else {
-		s.recordEvent("recovery_wait")
+	}
+	switch s.checkConvergenceUntil(s.waitsPermanently); {
+	case s.waitsPermanently():
+		s.recordEvent("permanent_wait")
+	case s.mode == ModeWithin && len(s.Violations) == 0:
+		s.checkNormalService()
 	}
 	if s.history.hasFork {
 		s.recordEvent("fork")
 		s.CheckForkReports(convergenceTimeout)
 	}
+}
+
+// waitsPermanently reports whether a required wait has outlasted all confirmations. The operators
+// confirm only what is true, which may not suffice beside restored disks and pairs.
+func (s *scenario) waitsPermanently() bool {
+	m := &s.liveness
+	return s.mode == ModeWithin && m.isWaiting && m.clock-m.waitingSince > confirmationDelay+2*Slot
 }

@@ -175,7 +175,15 @@ func (s *Script) Deliver(sender *Host, kind wire.Kind, message codec.Value, reci
 
 // ProposeChild makes the Byzantine leader of the current view propose an empty child
 // of its tip to recipients. Each variant gives another block.
-func (s *Script) ProposeChild(leader *Host, variant int, recipients ...*Host) (proposal *protocol.Proposal) {
+func (s *Script) ProposeChild(leader *Host, variant int, recipients ...*Host) *protocol.Proposal {
+	s.t.Helper()
+	proposal := s.buildChild(leader, variant, recipients...)
+	s.Deliver(leader, wire.KindProposal, proposal, recipients...)
+	return proposal
+}
+
+// buildChild streams the block of ProposeChild, and returns its proposal, which has not been sent.
+func (s *Script) buildChild(leader *Host, variant int, recipients ...*Host) (proposal *protocol.Proposal) {
 	s.t.Helper()
 	var audience types.Bitmap
 	for _, recipient := range recipients {
@@ -183,6 +191,5 @@ func (s *Script) ProposeChild(leader *Host, variant int, recipients ...*Host) (p
 	}
 	leader.BuildBlock(leader.View(), *leader.Replica().Chain.Finality(), variant, audience, func(built *protocol.Proposal) { proposal = built })
 	s.WaitWithin(ReactionTime, "block", func() bool { return proposal != nil })
-	s.Deliver(leader, wire.KindProposal, proposal, recipients...)
 	return proposal
 }

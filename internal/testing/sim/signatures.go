@@ -25,6 +25,9 @@ type subject struct {
 	domain domain
 	view   types.View
 	link   types.Link
+	// terms and isCandidate belong to an approval.
+	terms       types.PermitTerms
+	isCandidate bool
 }
 
 func newSubject(kind domain, link types.Link) subject {
@@ -32,25 +35,43 @@ func newSubject(kind domain, link types.Link) subject {
 }
 
 func (s subject) buildMessage(genesisHash types.Hash) []byte {
-	if s.domain == domainTimeout {
+	switch s.domain {
+	case domainTimeout:
 		return s.view.TimeoutMessage(genesisHash)
+	case domainApproval:
+		return s.terms.BuildApprovalMessage(genesisHash, s.link, s.isCandidate)
+	default:
+		return s.link.VoteMessage(genesisHash)
 	}
-	return types.EncodeInDomain(string(s.domain), &genesisHash, &s.link)
 }
 
 func parseSubject(genesisHash types.Hash, message []byte) subject {
-	for _, kind := range []domain{domainVote, domainApproval, domainTimeout} {
-		var link types.Link
-		var view types.View
-		switch body, hasDomain := bytes.CutPrefix(message, types.EncodeInDomain(string(kind), &genesisHash)); {
-		case !hasDomain:
-		case codec.Decode(body, &link) == nil:
-			return newSubject(kind, link)
-		case codec.Decode(body, &view) == nil:
-			return subject{domain: kind, view: view}
-		}
+	var link types.Link
+	var view types.View
+	decode := func(domainName string, values ...codec.Value) bool {
+		body, hasDomain := bytes.CutPrefix(message, types.EncodeInDomain(domainName, &genesisHash))
+		return hasDomain && codec.Decode(body, valueSequence(values)) == nil
+	}
+	switch terms := new(types.PermitTerms); {
+	case decode("vote", &link):
+		return newSubject(domainVote, link)
+	case decode("timeout", &view):
+		return subject{domain: domainTimeout, view: view}
+	case decode("approval", &link), decode("registered-approval", &link, terms):
+		return newApprovalSubject(link, *terms, false)
+	case decode("candidate-approval", &link, terms):
+		return newApprovalSubject(link, *terms, true)
 	}
 	panic(fmt.Sprintf("signed message %q is no vote, approval or timeout", message))
+}
+
+// valueSequence has the concatenated layouts of its elements.
+type valueSequence []codec.Value
+
+func (s valueSequence) Code(c *codec.Coder) {
+	for _, value := range s {
+		value.Code(c)
+	}
 }
 
 // signatureRecord is a vote or an approval, with the disk that accounted for it.
@@ -58,7 +79,6 @@ type signatureRecord struct {
 	subject
 	host         *Host
 	restoreCount int
-	instance     uint64
 }
 
 // signatureLog holds every signature of the correct keys, sent or not.
@@ -68,12 +88,19 @@ type signatureLog struct {
 	// permitted are the links whose approvals could be aggregated into a permit.
 	permitted []types.Link
 	proposals []*protocol.Proposal
+	// proposers has the sender of the last proposal that a correct host sent for each view.
+	proposers          map[types.View]*process
+	candidateLists     map[types.Hash]protocol.CandidateList
+	linksByIncarnation map[types.IncarnationID][]types.Link
 	// lastSignedView is the highest view with an approval or a vote.
 	lastSignedView types.View
 }
 
 func newSignatureLog() signatureLog {
-	return signatureLog{signers: map[subject]types.Bitmap{}, byKey: map[types.NodeID][]signatureRecord{}}
+	return signatureLog{
+		signers: map[subject]types.Bitmap{}, byKey: map[types.NodeID][]signatureRecord{}, proposers: map[types.View]*process{},
+		candidateLists: map[types.Hash]protocol.CandidateList{}, linksByIncarnation: map[types.IncarnationID][]types.Link{},
+	}
 }
 
 type recordingSigner struct {
@@ -98,25 +125,25 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 		return
 	}
 	log.lastSignedView = max(log.lastSignedView, signed.view)
-	c.writeTrace("%v signed %s %v %.6s", h, signed.domain, signed.link, signed.link.Target.Hash)
-	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount, instance: h.Peer().Instance}
+	c.writeTrace("%v signed %s %v %.6s, %v, candidate %t",
+		h, signed.domain, signed.link, signed.link.Target.Hash, signed.terms.Kind, signed.isCandidate)
+	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount}
 	c.checkKeyConflicts(&record)
 	if slices.Contains(c.forgedHashes, signed.link.Target.Hash) {
 		c.reportViolation(PropertyValidity, "%v signed %s %v", h, signed.domain, signed.link)
 	}
 	log.byKey[h.Node] = append(log.byKey[h.Node], record)
 
-	_, isPermitted := c.listSigners(newSubject(domainApproval, signed.link))
-	if isPermitted && !slices.Contains(log.permitted, signed.link) {
-		for _, earlier := range log.permitted {
-			if conflict := types.FindConflict(earlier, signed.link); conflict != types.NoConflict {
-				c.reportViolation(PropertyPermits, "quorums approved %v and %v (%s)", earlier, signed.link, conflict)
-			}
-		}
-		log.permitted = append(log.permitted, signed.link)
+	isPermitted := c.recordPermit(signed.link, signed.terms)
+	if p := h.process; signed.domain == domainApproval {
+		// The signer holds its mutex until it returns.
+		c.Schedule(0, func() {
+			p.observeIncarnation()
+			c.checkApproval(h, signed, p.getIdentity())
+		})
 	}
 	if signed.domain == domainVote && !isPermitted {
-		c.reportViolation(PropertyPermitFirst, "%v voted for %v, which no quorum approved", h, signed.link)
+		c.reportViolation(PropertyPermitFirst, "%v voted for %v, which has no permit", h, signed.link)
 	}
 	if signed.domain == domainVote && c.onVote != nil {
 		c.onVote(h, signed.link)
@@ -133,73 +160,36 @@ func (c *Cluster) checkKeyConflicts(record *signatureRecord) {
 		}
 		detail := fmt.Sprintf("%v signed %s %v after %v (%s)", record.host, record.domain, record.link, earlier.link, conflict)
 		switch isSameDisk := earlier.host == record.host && earlier.restoreCount == record.restoreCount; {
-		case isSameDisk && conflict == types.SurroundVote && c.isDisplacedApproval(earlier, record):
-			c.reportViolation(PropertyPermits, "%s", detail)
 		case isSameDisk:
 			c.reportViolation(PropertyWatermarks, "%s", detail)
 		case record.domain == domainVote:
 			c.reportViolation(PropertyVotes, "%s", detail)
-		case conflict == types.DoubleVote && !record.host.isPaired():
+		case conflict == types.DoubleVote && !record.host.isPaired() && !c.hasIncarnations(record.view):
 			c.reportViolation(PropertySingleUse, "%s", detail)
 		}
 	}
 }
 
-// isDisplacedApproval reports whether rule 13.4 lets later surround earlier, which is from the same disk.
-// That takes an approval of F, a restart, and a block that the host has finalized in conflict with the
-// permits that earlier rests on. The source of later is not below that finality, or below a vote's source.
-func (c *Cluster) isDisplacedApproval(earlier, later *signatureRecord) bool {
-	h, log, sourceRound := later.host, &c.signatures, later.link.Source.Round
-	if earlier.domain != domainApproval || !earlier.link.IsFinalizing() || earlier.instance == later.instance ||
-		sourceRound >= earlier.link.Source.Round || h.Replica().Chain.HasExecutedBlock(earlier.link.Target.Hash) {
-		return false
-	}
-	hasHigherVote := slices.ContainsFunc(log.byKey[h.Node], func(other signatureRecord) bool {
-		return other.domain == domainVote && other.host == h && other.restoreCount == later.restoreCount &&
-			other.link.Source.Round > sourceRound
-	})
-	return !hasHigherVote && slices.ContainsFunc(log.permitted, func(link types.Link) bool {
-		_, isCertified := c.listSigners(newSubject(domainVote, link))
-		return isCertified && link.IsFinalizing() && link.Target.Round <= sourceRound &&
-			log.bypassesCheckpoint(earlier.link.Source, link.Source) && h.hasFinalizedBlock(link.Target.Hash)
-	})
-}
-
-// bypassesCheckpoint reports whether a chain of permitted links to target omits finalized. One of its
-// links then conflicts with the J or the F of finalized.
-func (l *signatureLog) bypassesCheckpoint(target, finalized types.Checkpoint) bool {
-	if target.Round <= finalized.Round {
-		return target != finalized
-	}
-	return slices.ContainsFunc(l.permitted, func(link types.Link) bool {
-		return link.Target == target && l.bypassesCheckpoint(link.Source, finalized)
-	})
-}
-
-func (h *Host) hasFinalizedBlock(hash types.Hash) bool {
-	for height := range h.Height() + 1 {
-		if header, err := h.Replica().Store.ReadHeader(height); err == nil && header.Hash() == hash {
-			return true
-		}
-	}
-	return false
-}
-
 // recordProposal takes each proposal from its first sender, which is its leader.
 func (c *Cluster) recordProposal(message *Message) {
 	proposal := new(protocol.Proposal)
-	if message.From.isByzantine() || codec.Decode(message.Payload, proposal) != nil {
+	if codec.Decode(message.Payload, proposal) != nil {
+		return
+	}
+	if c.signatures.candidateLists[proposal.ComputeTerms().CandidatesHash] = proposal.Candidates; message.From.isByzantine() {
 		return
 	}
 	proposals := c.signatures.proposals
 	if slices.ContainsFunc(proposals, func(earlier *protocol.Proposal) bool { return earlier.Signature == proposal.Signature }) {
 		return
 	}
-	isSameTurn := func(earlier *protocol.Proposal) bool {
-		return earlier.View == proposal.View && earlier.Leader == proposal.Leader
-	}
-	if !message.From.isPaired() && proposal.Leader == message.From.Node && slices.ContainsFunc(proposals, isSameTurn) {
-		c.reportViolation(PropertySingleUse, "%v proposed twice in view %d", message.From, proposal.View)
+	if h := message.From; proposal.Leader == h.Node {
+		// Only version 4 keeps a leader from using its view again after a restart.
+		earlier, isUsed := c.signatures.proposers[proposal.View]
+		if isUsed && (earlier == h.process || (earlier.host == h && !h.isPaired() && !c.hasIncarnations(proposal.View))) {
+			c.reportViolation(PropertySingleUse, "%v proposed twice in view %d", h, proposal.View)
+		}
+		c.signatures.proposers[proposal.View] = h.process
 	}
 	c.signatures.proposals = append(proposals, proposal)
 }
@@ -268,11 +258,9 @@ func (c *Cluster) BuildProof(proposal *protocol.Proposal, step Step) *protocol.P
 		proof.Certificates, link = append(slices.Clip(proof.Certificates), *certificate), types.NewFinalizingLink(link.Target)
 	}
 	if step == StepPermitJ || step == StepPermitF {
-		approvals := c.aggregateQuorum(newSubject(domainApproval, link))
-		if approvals == nil {
+		if proof.Permit = c.aggregatePermit(link, proposal.ComputeTerms()); proof.Permit == nil {
 			return nil
 		}
-		proof.Permit = &protocol.Permit{Aggregate: *approvals}
 	}
 	return proof
 }

@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
-	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 )
 
@@ -30,7 +29,7 @@ func TestSyncResumesAfterTheOnlyPeerRefusesManyRequests(t *testing.T) {
 }
 
 func TestValidatorApprovesAfterLosingTheOnlyCopyOfAPermittedBlock(t *testing.T) {
-	s := startScript(t, Config{})
+	s := startScript(t, Config{Stakes: []uint64{24, 26, 26, 24}})
 	leader := s.Hosts[0]
 	s.Hosts[3].Kill()
 	view := s.FindViewLedBy(leader, leader.View()+2)
@@ -46,14 +45,13 @@ func TestValidatorApprovesAfterLosingTheOnlyCopyOfAPermittedBlock(t *testing.T) 
 	}
 	undo()
 	leader.Start()
-	s.WaitForRole(peers.RoleActive, leader)
 	height := s.Height()
 	s.WaitWithin(finalityTarget, "finality", func() bool { return s.Height() > height })
 }
 
 // Having voted for F, the victim may not vote for J again, and the quorum needs it.
 func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
-	s := startScript(t, Config{})
+	s := startScript(t, Config{Stakes: []uint64{24, 24, 26, 26}})
 	leader, victim := s.Hosts[0], s.Hosts[1]
 	view := s.FindViewLedBy(leader, leader.View()+2)
 	s.WaitForView(view, s.Hosts...)
@@ -75,7 +73,6 @@ func TestCertificateSurvivesTheLossOfItsBlock(t *testing.T) {
 	undo = s.DropKinds(wire.KindSyncResponse, wire.KindSnapshotResponse, wire.KindCandidateResponse)
 	victim.Start()
 	s.RunFor(Slot / 2)
-	s.Deliver(s.Hosts[2], wire.KindQuery, &protocol.Query{Nonce: 1}, victim)
 	victim.Kill()
 	undo()
 	victim.Start()

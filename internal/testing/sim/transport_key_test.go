@@ -4,10 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
-	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -53,33 +50,30 @@ func TestLargeValidatorWithANewTransportKeyFinalizesWithoutAMissingValidator(t *
 }
 
 func TestLargeValidatorThatStopsBeforeItsNewTransportKeyIsFinalKeepsItsDigest(t *testing.T) {
-	knownissue.ExpectFailure(t, largeValidatorIssue, "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
-		s.Hosts[1].Kill()
-		s.stopBeforeEraEnd(s.installNewTransportKey())
-		s.Hosts[0].Start()
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	s.Hosts[1].Kill()
+	s.stopBeforeEraEnd(s.installNewTransportKey())
+	s.Hosts[0].Start()
+	s.requireFinalityWithin(finalityDeadline)
 }
 
-// The process with the replaced key follows the blocks of the second host, so its tip shows no missed view.
-func TestFormerHostWithAReplacedTransportKeyDoesNotRelyOnItsDigest(t *testing.T) {
-	for name, receivesQueries := range map[string]bool{"stores later proofs": true, "stores only blocks": false} {
-		t.Run(name, func(t *testing.T) {
-			s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
-			former := s.Hosts[0]
-			s.SubmitOperation(0, s.installNewTransportKey())
-			s.WaitForRole(peers.RoleObserver, former)
-			s.Drop(func(m *Message) bool { return m.To == former && m.Kind == wire.KindQuery })
-			second := s.AddHost(0)
-			former.Pause()
-			s.restoreAndRecover(second, former.TakeBackup())
-			former.Resume()
-			s.WaitForBlocks(3, s.Hosts...)
-			if receivesQueries {
-				s.Deliver(s.Hosts[1], wire.KindQuery, &protocol.Query{Nonce: 1}, former)
-			}
-			s.requireWaitOnFormerHost(second)
-		})
-	}
+// The process with the replaced key follows the blocks of the second host, and later gets the new key.
+func TestFormerHostWithAReplacedTransportKeyIsNotRegistered(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 30, 30}})
+	former := s.Hosts[0]
+	s.SubmitOperation(0, s.installNewTransportKey())
+	s.WaitForRole(peers.RoleObserver, former)
+	second := s.AddHost(0)
+	former.Pause() // The mesh would refuse its connections.
+	s.restoreAndRecover(second, former.TakeBackup())
+	former.Resume()
+	s.WaitForBlocks(3, s.Hosts...)
+	heal := s.Isolate(former, s.Hosts[1])
+	s.WaitForBlocks(3, second)
+	second.Kill()
+	former.Kill()
+	former.Start()
+	s.requireWaitFor(10*Slot, former)
+	heal()
+	s.CheckConvergence()
 }

@@ -129,7 +129,7 @@ func (t *turnover) stopFounders() {
 	for _, h := range founders {
 		h.CutPower()
 	}
-	if h := drawElement(t.random, t.ListOthers(founders...)...); t.canAddFaulty(h.Node) {
+	if h := drawElement(t.random, t.ListOthers(founders...)...); t.canRestore(h.Node) {
 		t.recordEvent("empty_disk_after_turnover", h)
 		h.Restore(Backup{})
 		h.Start()

@@ -113,22 +113,29 @@ func startGovernanceDevnet(t *testing.T) {
 	t.Setenv("MARROW_GOVERNANCE_DEVNET", network.Directory)
 }
 
-// startRecoveringNode starts one of two validators, whose recovery waits for the other.
+// startRecoveringNode starts one of two validators with an erased disk, so its recovery waits for the other.
 func startRecoveringNode(t *testing.T) {
 	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1"}})
+	testnet.Must(0, os.RemoveAll(network.ResolvePath(network.Nodes[0].Home, home.DataSubdirectory)))
 	startNodes(t, network, func(status *client.Status) bool { return status.State == client.StateRecovering }, 0)
 	t.Setenv("MARROW_RECOVERING_NODE", network.Nodes[0].API)
 }
 
 // startForkedDevnet lets the first instances of two failover pairs finalize one
-// branch and the second instances another, and then connects them.
+// branch and the second instances, after a false confirmation, another. It then connects them.
 func startForkedDevnet(t *testing.T) {
 	network := createDevnet(t, devnet.Spec{Stakes: []string{"1", "1"}, Pairs: []types.NodeID{0, 1}})
 	firstInstances := startNodes(t, network, isFinalizing, 0, 1)
 	runCommand(t, network.Directory, "marrow", "transfer", "--genesis", network.GenesisFile,
 		"--node", network.Nodes[0].API, "--key", network.Members[0].Key, "--to=member1", "--amount=1", "--id=forked")
 	process.StopAll(firstInstances)
-	startNodes(t, network, isFinalizing, 2, 3)
+	startNodes(t, network, func(status *client.Status) bool { return status.Fencing.Wait != nil }, 2, 3)
+	secondInstances := nodetest.LoadNetwork(t, network)
+	secondInstances.ConfirmDisk(t, 2)
+	nodetest.WaitUntil(t, func(ctx context.Context) error {
+		_, err := secondInstances.Clients[3].GetBlock(ctx, 3)
+		return err
+	})
 	startNodes(t, network, func(status *client.Status) bool { return status.State == client.StateHalted }, 0)
 	t.Setenv("MARROW_FORKED_NODE", network.Nodes[0].API)
 	t.Setenv("MARROW_FORKED_GENESIS", network.ResolvePath(network.GenesisFile))

@@ -61,7 +61,7 @@ for (const [state, [options, expectedText]] of Object.entries({
   active: [{}, 'Active'],
   stalled: [{ baseURL: process.env.MARROW_STALLED_NODE }, 'Finality has stalled'],
   halted: [{ baseURL: process.env.MARROW_FORKED_NODE }, 'This node has halted'],
-  recovering: [{ baseURL: process.env.MARROW_RECOVERING_NODE }, 'Recovery needs replies from'],
+  recovering: [{ baseURL: process.env.MARROW_RECOVERING_NODE }, 'Recovery needs the heights of'],
   behind: [{ mocks: { '/v1/status': { json: unreadyStatus } } }, 'At height 5 of 9.'],
   pruned: [{ mocks: Object.fromEntries(prunedPaths.map((path) => [`/v1/${path}`, prunedResponse])) }, 'Active'],
   unreachable: [{ mocks: { '/v1/**': { status: 502, body: 'Bad Gateway' } } }, 'The node does not answer'],

@@ -53,21 +53,6 @@ func (c *Collector) ListApprovers(link types.Link) types.Bitmap {
 	return nil
 }
 
-// ListIncompleteSigners returns the contributors to the first step that lacks a quorum, of the
-// proposal with the justifying link. It is read-only, and nil if that proposal is not collected.
-func (c *Collector) ListIncompleteSigners(justifying types.Link) types.Bitmap {
-	first := c.findTally(protocol.Subject{Approval: justifying})
-	if first == nil {
-		return nil
-	}
-	for _, t := range []*tally{first, first.path.justifyingVotes, first.path.finalizingApprovals, first.path.finalizingVotes} {
-		if !t.hasQuorum() {
-			return t.contributors
-		}
-	}
-	return nil
-}
-
 // IsPermitted reports whether votes for link are collected under a known permit. Only
 // those reach the slasher through Result.
 func (c *Collector) IsPermitted(link types.Link) bool {

@@ -12,12 +12,8 @@ import (
 type history struct {
 	// scale multiplies the limits.
 	scale float64
-	// recentUsage is the highest usage of a finalizing view, and decays with each block.
-	recentUsage float64
 	// failedViewCount counts the views that were left since the last finalized block.
 	failedViewCount int
-	// recoveryTimeoutCount counts those of them whose timeout had cause.isForRecovery.
-	recoveryTimeoutCount int
 	// lastOutdatedView is the last view whose timeout had cause.isOutdated, or zero.
 	lastOutdatedView types.View
 	// leaderFailureCount counts the suspensions of the current leader in its consecutive views without finality.
@@ -50,8 +46,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view := &p.history, &p.view
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
-		h.failedViewCount, h.recoveryTimeoutCount, h.leaderFailureCount = 0, 0, 0
-		h.recentUsage = max(h.recentUsage*p.tuning.ScaleDecay, view.usage)
+		h.failedViewCount, h.leaderFailureCount = 0, 0
 		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {
@@ -60,9 +55,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		h.scale = min(neededScale, maxScale)
 		return
 	}
-	if h.failedViewCount++; view.timeout != nil && view.timeout.isForRecovery {
-		h.recoveryTimeoutCount++
-	}
+	h.failedViewCount++
 	if view.timeout != nil && view.timeout.isOutdated {
 		h.lastOutdatedView = view.View
 	}

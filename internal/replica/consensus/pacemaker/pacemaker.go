@@ -21,7 +21,6 @@ type Detector interface {
 	RecordFailure(node types.NodeID, duty peers.Duty)
 	RecordSuccess(node types.NodeID, duty peers.Duty)
 	ListValidators(worst peers.Health) types.Bitmap
-	ListSkipping(view types.View) types.Bitmap
 	GetSilence(node types.NodeID) time.Duration
 	TypicalRoundTrip() time.Duration
 	IsCongested() bool
@@ -30,17 +29,13 @@ type Detector interface {
 
 // Input is the state of a validator that can vote, when Advance is called.
 type Input struct {
-	Now      time.Duration
-	IsActive bool
-	IsLeader bool
-	// MustSkip applies rules 10 and 13 to the current view.
+	Now time.Duration
+	// MustSkip says that the current view can have no block, as under rule 10.
 	MustSkip bool
 	// MayLackPermit says that a correct leader may be waiting for validators that complete a permit (rule 13).
 	MayLackPermit bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
-	// Signers, unless nil, have signed the first step of the own proposal that lacks a quorum.
-	Signers types.Bitmap
 	// CertificateCount is the number of certificates on the highest justified block.
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
@@ -79,11 +74,9 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
-	// hasProbed refers to the next leaders, and hasProbedAll to a leader's probes of all validators.
-	hasProbed, hasProbedAll bool
-	probeRound              probeRoundState
-	// isAbandoned says that the leader has timed out.
-	isAbandoned bool
+	// hasProbed refers to the next leaders.
+	hasProbed  bool
+	probeRound probeRoundState
 
 	// refusal and complaint are the reasons given to Refuse and ReportSlowLeader.
 	refusal, complaint string
@@ -105,10 +98,6 @@ type cause struct {
 	reason string
 	// isLate means that a limit has passed, and isRefusal that the leader's block was refused.
 	isLate, isRefusal bool
-	// goesToAll means that only this validator, the leader, may know the cause.
-	goesToAll bool
-	// isForRecovery means that the view seems to need validators that skip it.
-	isForRecovery bool
 	// isOutdated means that Input.IsProposalOutdated has shortened the view.
 	isOutdated bool
 }
@@ -127,12 +116,6 @@ func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
 		p.history.leaderFailureCount = 0
 	}
 	p.view = viewState{Turn: turn, enteredAt: now, progressAt: now}
-}
-
-// PostponeTimers gives the leader of the view that has just been entered delay more time to start.
-func (p *Pacemaker) PostponeTimers(delay time.Duration) {
-	p.view.progressAt += delay
-	p.view.SealAt = max(p.view.SealAt, p.view.progressAt)
 }
 
 // RecordFinality records that a block has become final.
@@ -166,9 +149,6 @@ func (p *Pacemaker) ReportSlowLeader(view types.View, reason string) {
 	}
 }
 
-// HandleLeaderTimeout records that the current view's leader has timed it out.
-func (p *Pacemaker) HandleLeaderTimeout() { p.view.isAbandoned = true }
-
 // HandleSignature takes the signed timeout of view.
 func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 	if view == p.view.View {
@@ -199,12 +179,9 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
 	if found := p.findCause(in); found.reason != "" {
-		found.goesToAll = found.goesToAll || p.lacksOnlySkippingSigners(in)
 		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
-	} else if in.IsLeader && !p.view.hasProbedAll && p.mayBeBlockedByRecovery() {
-		p.view.hasProbedAll, actions.Probes = true, p.detector.ListByStake()
 	}
 	return actions
 }
@@ -246,7 +223,6 @@ func (p *Pacemaker) findCause(in Input) cause {
 	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.tuning.IdleLimit)
 	// Under overload every leader looks slow, and a view change takes as long as a block.
 	isCheapToReplace := p.history.scale < p.tuning.OverloadScale && !view.isCongested
-	recoveryCause := p.findRecoveryCause(in)
 	switch {
 	case in.MustSkip:
 		return cause{reason: "the view is skipped"}
@@ -262,8 +238,6 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the leader is " + health.String()}
 	case in.IsProposalOutdated && (!p.hasRecentOutdatedView() || !p.isFullLimitView()) && p.hasMissedQuorum(in.Now):
 		return cause{reason: "the proposal's source is outdated", isOutdated: true}
-	case recoveryCause.reason != "":
-		return recoveryCause
 	case isEarly && !view.isCongested && p.hasLeaderFailedRepeatedly():
 		return cause{reason: "the leader has failed its previous views"}
 	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
@@ -292,53 +266,6 @@ func (p *Pacemaker) hasRecentOutdatedView() bool {
 func (p *Pacemaker) hasMissedQuorum(now time.Duration) bool {
 	idleFrom, _ := p.getTimerStarts()
 	return !p.view.isCongested && now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
-}
-
-// mayBeBlockedByRecovery reports whether validators skip the view, and others may have gone silent.
-func (p *Pacemaker) mayBeBlockedByRecovery() bool {
-	return p.history.failedViewCount > 0 && len(p.detector.ListSkipping(p.view.View)) > 0
-}
-
-// listCredibleSkipping ignores the claims of up to a third of the stake while blocks need about the unscaled limits
-// or more. A false claim could then end views that would have finalized.
-func (p *Pacemaker) listCredibleSkipping() types.Bitmap {
-	skipping, set := p.detector.ListSkipping(p.view.View), p.view.Set
-	if p.history.recentUsage*p.tuning.ScaleGrowth >= 1 && !set.ExceedsThird(set.SumStake(skipping)) {
-		return nil
-	}
-	return skipping
-}
-
-// findRecoveryCause returns why the view cannot finalize a block without the validators that
-// skip it (rule 13.2), or the zero value.
-func (p *Pacemaker) findRecoveryCause(in Input) cause {
-	const reason = "the view needs validators that skip it"
-	skipping, set := p.listCredibleSkipping(), p.view.Set
-	switch {
-	case len(skipping) == 0:
-		return cause{}
-	case skipping.Has(p.view.Leader) || set.ExceedsThird(set.SumStake(skipping)):
-		// False claims end only a view that their senders could fail anyway.
-		return cause{reason: reason}
-	case p.history.recoveryTimeoutCount >= p.tuning.RecoveryViewChanges && p.isFullLimitView():
-		return cause{}
-	case !set.IsQuorum(set.SumStake(p.detector.ListValidators(peers.Behind).Subtract(skipping))),
-		p.lacksOnlySkippingSigners(in) && p.hasMissedQuorum(in.Now):
-		return cause{reason: reason, goesToAll: in.IsLeader, isForRecovery: true}
-	case p.view.isAbandoned:
-		return cause{reason: "the leader has timed out", isForRecovery: true}
-	default:
-		return cause{}
-	}
-}
-
-// lacksOnlySkippingSigners reports whether the validators that skip the view would make in.Signers a quorum.
-func (p *Pacemaker) lacksOnlySkippingSigners(in Input) bool {
-	if in.Signers == nil {
-		return false
-	}
-	skipping, set := p.listCredibleSkipping(), p.view.Set
-	return len(skipping) > 0 && set.IsQuorum(set.SumStake(in.Signers.Union(skipping)))
 }
 
 // IsStalled reports whether finality is overdue.

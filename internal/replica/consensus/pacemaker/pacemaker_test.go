@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -26,7 +25,6 @@ type script struct {
 	now           time.Duration
 	health        map[types.NodeID]peers.Health
 	failureCounts map[types.NodeID]int
-	skipping      types.Bitmap
 	isCongested   bool
 	silence       time.Duration
 }
@@ -49,7 +47,6 @@ func (s *script) CountFailures(node types.NodeID, _ peers.Duty) int { return s.f
 func (s *script) RecordFailure(node types.NodeID, _ peers.Duty)     { s.failureCounts[node]++ }
 func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.failureCounts, node) }
 
-func (s *script) ListSkipping(types.View) types.Bitmap  { return s.skipping }
 func (s *script) GetSilence(types.NodeID) time.Duration { return s.silence }
 func (s *script) TypicalRoundTrip() time.Duration       { return 0 }
 func (s *script) IsCongested() bool                     { return s.isCongested }
@@ -102,12 +99,7 @@ func TestTimeoutDelays(t *testing.T) {
 		"slow_leader":   {func(s *script) { s.health[0] = peers.Slow }, 0},
 		"refused_block": {func(s *script) { s.Refuse(s.view.View, "invalid") }, 0},
 		"other_view":    {func(s *script) { s.Refuse(s.view.View+1, "invalid") }, slot / 4},
-		"leader_skips":  {func(s *script) { s.skipping = types.NewBitmap(0) }, 0},
-		"three_skip":    {func(s *script) { s.skipping = types.NewBitmap(1, 2, 3) }, slot / 4},
 		"never_sealed":  {func(s *script) { s.streamFor(slot*3/2 - stepTime) }, stepTime},
-		"three_skip_and_one_is_down": {func(s *script) {
-			s.skipping, s.health[4] = types.NewBitmap(1, 2, 3), peers.Down
-		}, 0},
 		"slow_near_the_seal": {func(s *script) {
 			s.streamFor(slot * 7 / 8)
 			s.health[0] = peers.Slow
@@ -164,53 +156,6 @@ func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
 	s.expectTimeoutAfter(slot / 4)
 }
 
-func TestFalseSkipClaimsAndWrongVerdictsDoNotEndAllViews(t *testing.T) {
-	s := newScript(t)
-	s.skipping, s.health[4] = types.NewBitmap(1, 2, 3), peers.Down
-	for viewIndex := range 8 * s.tuning.RecoveryViewChanges {
-		expected := viewIndex < s.tuning.RecoveryViewChanges || uint64(s.view.View)%s.tuning.FullLimitViewInterval != 0
-		if hasTimedOut := s.Advance(Input{}).Sign; hasTimedOut != expected {
-			t.Fatalf("after %d failed views, view %d timed out at once: %t, expected %t", viewIndex, s.view.View, hasTimedOut, expected)
-		}
-		s.enterViewOf(0)
-	}
-}
-
-func TestViewOfASkippingLeaderAlwaysEndsAtOnce(t *testing.T) {
-	s := newScript(t)
-	s.skipping = types.NewBitmap(0)
-	for range 8 * s.tuning.MaxOptionalViewChanges {
-		s.expectTimeoutAfter(0)
-		s.enterViewOf(0)
-	}
-}
-
-func TestViewOfASkippingLeaderEndsAtOnceAfterASlowBlock(t *testing.T) {
-	knownissue.ExpectFailure(t, "Finality can take over one epoch after an outage.", "the view runs to its timeout", func(t *testing.T) {
-		s := newScript(t)
-		s.skipping, s.history.recentUsage = types.NewBitmap(0), 1
-		if !s.Advance(Input{}).Sign {
-			t.Fatal("the view runs to its timeout, although its leader skips it")
-		}
-	})
-}
-
-func TestLeaderUsesUnscaledLimitsIfOnlySkippingSignersAreMissing(t *testing.T) {
-	for _, test := range []struct {
-		signerCount                int
-		isCongested, expectTimeout bool
-	}{{6, false, true}, {5, false, false}, {6, true, false}} {
-		s := newScript(t)
-		s.history.scale, s.isCongested, s.skipping = s.tuning.MaxScale, test.isCongested, types.NewBitmap(9)
-		s.RecordProposal(0, s.view.View)
-		signers := types.NewBitmap([]types.NodeID{0, 1, 2, 3, 4, 5}[:test.signerCount]...)
-		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsLeader: true, Signers: signers}).Sign
-		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsLeader: true, Signers: signers}).Sign; isEarly || hasTimedOut != test.expectTimeout {
-			t.Errorf("%+v: timed out before half a slot: %t, and then: %t", test, isEarly, hasTimedOut)
-		}
-	}
-}
-
 func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
 	s := newScript(t)
 	s.expectTimeoutAfter(slot / 4)
@@ -241,7 +186,7 @@ func TestCongestionRaisesTheLimitsAndAddsNoWork(t *testing.T) {
 	}
 	s.health[0], s.silence = peers.Down, 2*slot
 	s.expectTimeoutAfter(0)
-	if probes := s.Advance(Input{Now: s.now + 4*slot, IsActive: true}).Probes; len(probes) > 0 {
+	if probes := s.Advance(Input{Now: s.now + 4*slot}).Probes; len(probes) > 0 {
 		t.Errorf("probed %v during a congested view change, expected none", probes)
 	}
 }
@@ -299,32 +244,6 @@ func TestRepeatsToOneRecipientAreSpacedByTheValidatorCount(t *testing.T) {
 	}
 }
 
-func TestLeaderTellsAllThatSilenceAndSkippingLeaveNoQuorum(t *testing.T) {
-	s := newScript(t)
-	s.skipping = types.NewBitmap(1)
-	s.enterViewOf(0)
-	for _, expected := range []int{10, 0} {
-		if actions := s.Advance(Input{IsLeader: true}); len(actions.Probes) != expected || actions.Sign {
-			t.Fatalf("the actions are %+v, expected %d probes and no timeout", actions, expected)
-		}
-	}
-	s.health[2], s.health[3], s.health[4] = peers.Down, peers.Down, peers.Down
-	s.Advance(Input{IsLeader: true})
-	s.HandleSignature(s.view.View, new(bls.Share))
-	if recipients := s.Advance(Input{IsLeader: true}).Recipients; len(recipients) != 10 {
-		t.Errorf("the timeout went to %v, expected all validators", recipients)
-	}
-}
-
-func TestLeadersTimeoutEndsOnlyAViewThatSomeSkip(t *testing.T) {
-	for expected, skipping := range map[time.Duration]types.Bitmap{0: types.NewBitmap(1), slot / 4: nil} {
-		s := newScript(t)
-		s.skipping = skipping
-		s.HandleLeaderTimeout()
-		s.expectTimeoutAfter(expected)
-	}
-}
-
 func TestSilentLeaderDoesNotRaiseTheLimits(t *testing.T) {
 	s := newScript(t)
 	s.history.scale, s.isCongested, s.health[0], s.silence = 2, true, peers.Down, slot/4
@@ -340,7 +259,7 @@ func TestProbeRoundSlowsDownWithoutAQuorum(t *testing.T) {
 	s.expectTimeoutAfter(slot / 4)
 	for _, expected := range []int{4, 1, 1} {
 		s.now += s.tuning.StallDuration
-		probes := s.Advance(Input{Now: s.now, IsActive: true}).Probes
+		probes := s.Advance(Input{Now: s.now}).Probes
 		if len(probes) != expected {
 			t.Fatalf("probed %v, expected %d validators", probes, expected)
 		}
@@ -382,4 +301,30 @@ func TestOutdatedProposalGetsScaledLimitsOnlyInSomeViewsOrUnderCongestion(t *tes
 			t.Errorf("%+v: timed out before half a slot: %t, and then: %t", test, isEarly, hasTimedOut)
 		}
 	}
+}
+
+func TestLeaderThatMayLackAPermitGetsASlotAndIsNotBlamed(t *testing.T) {
+	s := newScript(t)
+	for range 3 {
+		startedAt := s.now
+		for !s.Advance(Input{Now: s.now, MayLackPermit: true}).Sign {
+			s.now += stepTime
+		}
+		if s.now-startedAt != slot {
+			t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, slot, s.GetTimeoutReason())
+		}
+		s.enterViewOf(0)
+	}
+	if len(s.failureCounts) > 0 {
+		t.Errorf("failure counts are %v, expected none", s.failureCounts)
+	}
+}
+
+func TestLimitsStartWhenALeaderStopsWaitingForAPermit(t *testing.T) {
+	s := newScript(t)
+	s.view.SealAt = 0
+	s.now = slot - stepTime
+	s.Advance(Input{Now: s.now, MayLackPermit: true})
+	s.RecordProposal(s.now, s.view.View)
+	s.expectTimeoutAfter(slot / 2)
 }

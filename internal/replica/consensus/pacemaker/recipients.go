@@ -68,9 +68,6 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 // quorum reaches ends the view.
 func (p *Pacemaker) listRecipients() []types.NodeID {
 	sendCount, validators := p.view.timeout.sendCount, p.view.Set.Validators()
-	if p.view.timeout.goesToAll && sendCount == 0 {
-		return p.detector.ListByStake()
-	}
 	maxCount := p.tuning.MaxTimeoutRecipients
 	leaderCount := min(sendCount+1, maxCount)
 	var recipients []types.NodeID
@@ -103,7 +100,7 @@ type probeRoundState struct {
 // under congestion.
 func (p *Pacemaker) probeValidatorBatch(in Input) []types.NodeID {
 	round, stallDuration := &p.view.probeRound, in.Now-p.view.timeout.startedAt
-	if stallDuration < p.tuning.ProbeRoundDelay || in.Now < round.nextBatchAt || !in.IsActive {
+	if stallDuration < p.tuning.ProbeRoundDelay || in.Now < round.nextBatchAt {
 		return nil
 	}
 	isSilent := func(node types.NodeID) bool {

@@ -204,7 +204,7 @@ func NewNonce(random uint64) Nonce { return Nonce(random&^1 | 2) }
 // AcceptsFlags reports whether the sender of the query decodes ReplyFlags. The releases before protocol version 4 send only odd nonces.
 func (n Nonce) AcceptsFlags() bool { return n&1 == 0 }
 
-// Query is rule 11's query. Status is present in the second one (rule 13.3).
+// Query is that of package recovery. Status is present in the second one.
 type Query struct {
 	Nonce  Nonce
 	Status *Status
@@ -227,10 +227,8 @@ type QueryReply struct {
 
 // ReplyFlags is the optional part of a QueryReply.
 type ReplyFlags struct {
-	// HasOriginalDisk says that a replier without current state has detected no restore or copy of its disk.
-	HasOriginalDisk bool
-	// IsLatestConfirmed says that the replier's operator has confirmed that no later block exists.
-	IsLatestConfirmed bool
+	// Only the previous release sets or reads HasOriginalDisk and IsLatestConfirmed.
+	HasOriginalDisk, IsLatestConfirmed bool
 	// IsInPairedThird says that the failover pairs known to the replier include the recipient, and hold a third of the stake.
 	IsInPairedThird bool
 }

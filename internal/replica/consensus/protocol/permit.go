@@ -87,7 +87,7 @@ func codeOptionalPermit(c *codec.Coder, permit **Permit) {
 	if c.IsDecoding() {
 		*permit = new(Permit)
 	}
-	if (*permit).Aggregate.Code(c); form == permitWithTerms {
+	if (*permit).Code(c); form == permitWithTerms {
 		codeListedTerms(c, &(*permit).Terms)
 		codec.Optional(c, &(*permit).Candidates)
 	}

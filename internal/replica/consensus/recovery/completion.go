@@ -1,19 +1,11 @@
 package recovery
 
-import (
-	"time"
+import "marlowe.example/marrow/types"
 
-	"marlowe.example/marrow/types"
-)
-
-// inboundDialWait is how long after its start a process waits for dials, if its query lacks current
-// state. That exceeds the mesh's longest backoff, which does not depend on the slot.
-const inboundDialWait = 1500 * time.Millisecond
-
-// eraRule has the parameters of rule 12 in one era.
+// eraRule has the parameters of rule V2 in one era.
 type eraRule struct {
 	set *types.ValidatorSet
-	// needsCurrentMajority replaces the third of rule 12 by half (rule 14).
+	// needsCurrentMajority replaces the third of rule V2 by half (rule V4).
 	needsCurrentMajority bool
 }
 
@@ -22,7 +14,7 @@ func newEraRule(in Input, set *types.ValidatorSet) eraRule {
 	return eraRule{set, set != nil && in.Pairs.Has(in.Self) && set.ReachesThird(set.SumStake(in.Pairs))}
 }
 
-// isComplete applies rule 12 to the given repliers. Repliers that lack the finalizing certificate of
+// isComplete applies rule V2 to the given repliers. Repliers that lack the finalizing certificate of
 // an era's last block say nothing about the next era, unless they also satisfy the rule under its set.
 func (q *query) isComplete(repliers types.Bitmap) bool {
 	return q.isCompleteInEra(repliers) && (q.nextEra.set == nil || q.copyForNextEra().isCompleteInEra(repliers))
@@ -43,11 +35,11 @@ func (q *query) selectDecidingEra() *query {
 	return q
 }
 
-// isCompleteInEra applies rule 12 under q.set. No number of repliers short of all can replace
+// isCompleteInEra applies rule V2 under q.set. No number of repliers can replace
 // current state: those that were restored, and intact ones that lag, reply alike.
 func (q *query) isCompleteInEra(repliers types.Bitmap) bool {
 	set := q.set
-	return set.IsQuorum(set.SumStake(repliers)) && (q.hasCurrentStake(repliers) || q.hasAllValidators(repliers))
+	return set.IsQuorum(set.SumStake(repliers)) && q.hasCurrentStake(repliers)
 }
 
 // hasCurrentStake reports whether the repliers with current state overlap every quorum.
@@ -57,11 +49,6 @@ func (q *query) hasCurrentStake(repliers types.Bitmap) bool {
 		return stake > q.set.TotalStake()/2
 	}
 	return q.set.ExceedsThird(stake)
-}
-
-func (q *query) hasAllValidators(repliers types.Bitmap) bool {
-	repliers = repliers.Intersect(q.set.Indexes())
-	return repliers.Count() == len(q.set.Validators())
 }
 
 // recordInput runs before each decision.
@@ -80,39 +67,14 @@ func (q *query) recordInput(in Input) {
 		q.provenHeight = in.ProvenHeight
 		q.isProvenHeightFixed = q.hasCurrentStake(q.counted) && q.isComplete(q.counted)
 	}
-	if in.IsValidator {
-		q.recordFlags(in.Self, in.OwnFlags)
-	}
-	q.backupIndication, q.hasAwaitedLaterValidators = q.findBackupIndication(in), false
 }
 
-// canEndQuery reports whether the query is complete, and the process lacks no block that it knows to be final.
-func (r *Recovery) canEndQuery(in Input) bool {
-	q := r.query
-	if !q.isComplete(q.counted) || in.Status.GetHeight() < max(in.StoredHeight, q.provenHeight) {
-		return false
-	}
-	if q.hasCurrentStakeInEachEra() {
-		return true
-	}
-	q.hasAwaitedLaterValidators = !r.awaitsLaterValidators(in)
-	return q.hasAwaitedLaterValidators && q.backupIndication == ""
+// hasCurrentStakeInEachEra reports whether the query lacks at most the replies of a quorum.
+func (q *query) hasCurrentStakeInEachEra() bool {
+	return q.hasCurrentStake(q.counted) && q.selectDecidingEra().hasCurrentStake(q.counted)
 }
 
-// awaitsLaterValidators delays a first query in which all validators of the era may have been restored.
-// Only nodes outside that set can then show a later block. They are not trusted, so the delay is bounded.
-func (r *Recovery) awaitsLaterValidators(in Input) bool {
-	q := r.query
-	if q.isSecond {
-		return false
-	}
-	if in.AwaitsUnlistedDial != nil && in.AwaitsUnlistedDial(inboundDialWait) {
-		q.awaitedDialAt = in.Now
-		return true
-	}
-	if in.IsStandbyOfPairedQuorum && in.Now-q.startedAt <= r.slot {
-		return true // A primary notices only a pause of over a slot.
-	}
-	hasHigherClaim := in.ClaimedHeight > in.Status.GetHeight() || in.HasUnknownHeight
-	return in.Now-r.restartedAt < inboundDialWait || (hasHigherClaim && in.Now-max(q.startedAt, q.awaitedDialAt) < r.tuning.HeightClaimTimeout)
+// canEnd reports whether the query is complete, and the process lacks no block that it knows to be final.
+func (q *query) canEnd(in Input) bool {
+	return q.isComplete(q.counted) && in.Status.GetHeight() >= max(in.StoredHeight, q.provenHeight)
 }

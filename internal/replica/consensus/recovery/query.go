@@ -18,7 +18,7 @@ type answeredInstance struct {
 	isCurrent bool
 }
 
-// query is one nonce and its replies (rule 11).
+// query is one nonce and its replies (rule V1).
 type query struct {
 	eraRule
 	// nextEra is that of Input.NextSet.
@@ -27,9 +27,7 @@ type query struct {
 	payload   []byte
 	startedAt time.Duration
 	isSecond  bool
-	// awaitedDialAt is when Input.AwaitsUnlistedDial was last true.
-	awaitedDialAt time.Duration
-	// minDuration grows with each repetition under rule 13.3, so that a fast replier
+	// minDuration grows with each repetition under rule V3.3, so that a fast replier
 	// that is never counted cannot end every query before the others reply.
 	minDuration time.Duration
 	// earlierInstances are the instances that answered before this query began.
@@ -41,23 +39,15 @@ type query struct {
 	sample []types.NodeID
 	// postponed validators get the query only if the others do not complete it in time.
 	postponed types.Bitmap
-	widening  widening
 	// askedWhileActive were active when the query was last sent to them.
 	askedWhileActive types.Bitmap
 
 	// pending repliers wait for their proofs to be adopted. uncounted ones sent a reply
-	// that would count only in a further query (rule 13.3).
+	// that would count only in a further query (rule V3.3).
 	pending, counted, uncounted types.Bitmap
 	current, duplicates         types.Bitmap
 	// pairReporters have replied with IsInPairedThird.
 	pairReporters types.Bitmap
-	// originalDisks have replied with HasOriginalDisk, and isLatestConfirmed says that any has with IsLatestConfirmed.
-	originalDisks     types.Bitmap
-	isLatestConfirmed bool
-	// backupIndication is the last result of findBackupIndication.
-	backupIndication string
-	// hasAwaitedLaterValidators says that nothing but backupIndication can keep the query from ending.
-	hasAwaitedLaterValidators bool
 
 	// provenHeight is Input.ProvenHeight until replies with current state complete the query. It
 	// then stays fixed, so that a network that keeps finalizing cannot starve a slow process.
@@ -91,7 +81,7 @@ func (r *Recovery) startQuery(in Input) {
 	}
 	r.query = &query{
 		nonce: message.Nonce, payload: codec.Encode(message), isSecond: message.Status != nil,
-		eraRule: newEraRule(in, in.Turn.Set), startedAt: in.Now, sample: r.drawSample(in), widening: widening{progressAt: in.Now},
+		eraRule: newEraRule(in, in.Turn.Set), startedAt: in.Now, sample: r.drawSample(in),
 		earlierInstances: maps.Clone(r.answeredInstances), resendAt: map[wire.Peer]time.Duration{},
 	}
 	if in.IsValidator {
@@ -112,8 +102,6 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	}
 	q.sendAt = in.Now + r.tuning.SendInterval
 	r.endSampling(in)
-	r.updateWidening(in)
-	// Current state also ends the waits of a query that all validators have answered.
 	needsCurrentState := !q.hasCurrentStakeInEachEra()
 	awaitsConfirmation := needsCurrentState && q.set.IsQuorum(q.set.SumStake(q.counted))
 	for _, validator := range q.listValidators() {
@@ -129,7 +117,7 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 				unreachable = append(unreachable, validator.Index)
 			}
 		}
-		isRecheckDue := awaitsConfirmation && (!q.current.Has(peer.Node) || q.backupIndication != "") && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
+		isRecheckDue := awaitsConfirmation && !q.current.Has(peer.Node) && in.Now >= q.resendAt[peer]+r.getRecheckDelay()
 		if !isConnected || (!isRecheckDue && !r.needsReply(peer.Node, needsCurrentState)) {
 			continue
 		}
@@ -146,13 +134,13 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	return recipients, unreachable
 }
 
-// selectSearchTargets returns those of unreachable whose dial has had time to succeed, unless the query is complete without them.
+// selectSearchTargets returns the hubs of unreachable whose dial has had time to succeed, unless the query is complete without them.
 func (r *Recovery) selectSearchTargets(in Input, unreachable []types.NodeID) []types.NodeID {
 	q := r.query
 	if len(unreachable) == 0 || in.Role == peers.RoleActive || in.Now < r.tuning.ResendInterval || q.isComplete(q.counted) {
 		return nil
 	}
-	return slices.DeleteFunc(unreachable, r.ListDeferredNodes().Has)
+	return slices.DeleteFunc(unreachable, func(node types.NodeID) bool { return !r.connections.ListHubs().Has(node) })
 }
 
 // needsReply reports whether node has not replied, or may answer differently now.
@@ -177,7 +165,7 @@ func (r *Recovery) HandleReply(sender wire.Peer, reply *protocol.QueryReply) boo
 	node, q := sender.Node, r.query
 	r.answeredInstances[node] = answeredInstance{id: sender.Instance, isCurrent: reply.IsCurrent}
 	if !r.isAnswer(reply.Nonce) || !q.hasValidator(node) || q.pending.Has(node) ||
-		(q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent && q.backupIndication == "") {
+		(q.hasReplied(node) && !reply.IsActive && !reply.IsCurrent) {
 		return false
 	}
 	q.pending.Add(node)
@@ -197,7 +185,7 @@ func (r *Recovery) FinishReply(sender wire.Peer, reply *protocol.QueryReply, isA
 	if q.pending = q.pending.Subtract(types.NewBitmap(node)); !isAdopted {
 		return
 	}
-	if q.recordFlags(node, reply.ReplyFlags); reply.IsCurrent {
+	if reply.IsCurrent {
 		q.current.Add(node)
 	}
 	if reply.IsInPairedThird {
@@ -230,7 +218,7 @@ type Progress struct {
 	// Current are the counted repliers with current state.
 	Current              types.Bitmap
 	NeedsCurrentMajority bool
-	// LacksCurrentState says that Counted is a quorum, but that rule 12 needs further replies.
+	// LacksCurrentState says that Counted is a quorum, but that rule V2 needs further replies.
 	LacksCurrentState bool
 	HasDuplicates     bool
 }

@@ -1,7 +1,3 @@
-// Package recovery decides when a process whose disk may be stale can sign again, and
-// when it must leave that to another instance of its key (rules 11 to 14 of
-// docs/protocol.md). It is a state machine with no effects or clock: Advance returns
-// the actions that are due.
 package recovery
 
 import (
@@ -9,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
-	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -24,7 +19,6 @@ type Connections interface {
 	FindReachable(node types.NodeID) (wire.Peer, bool)
 	IsActive(node types.NodeID) bool
 	ListHubs() types.Bitmap
-	ListNonHubs() []types.NodeID
 }
 
 // Input is the state of the process when an event occurs.
@@ -32,13 +26,13 @@ type Input struct {
 	Now time.Duration
 	// RoundTrip is the typical one.
 	RoundTrip time.Duration
-	// Role names the step: RoleSyncing and RoleStandby are 13.1, and RoleRecovering
-	// 13.2 and 13.3.
+	// Role names the step: RoleSyncing and RoleStandby are V3.1, and RoleRecovering
+	// V3.2 and V3.3.
 	Role peers.Role
 	Self types.NodeID
 	// IsValidator says that the own keys vote in the current era.
 	IsValidator bool
-	// IsCurrent says that the state is known to be current (rule 12).
+	// IsCurrent says that the state is known to be current (rule V2).
 	IsCurrent bool
 	// NeedsOtherReplier says that IsCurrent counts only beside the reply of another validator.
 	NeedsOtherReplier bool
@@ -48,32 +42,19 @@ type Input struct {
 	NextSet *types.ValidatorSet
 	// MustYield says that the process cannot sign, and that another instance of its key could.
 	MustYield bool
-	// HasPrecedingInstance says that the own key is a quorum, and that a connected instance of it has precedence (rule 14).
+	// HasPrecedingInstance says that the own key is a quorum, and that a connected instance of it has precedence (rule V4).
 	HasPrecedingInstance bool
 	// InstanceRoleAge is the maximum age of the roles that HasPrecedingInstance is based on.
 	InstanceRoleAge time.Duration
 	// Pairs are the validators that have registered several addresses.
 	Pairs types.Bitmap
-	// IsStandbyOfPairedQuorum says that the home was last that of a standby, and that the known pairs are a quorum.
-	IsStandbyOfPairedQuorum bool
-	// MayBeReplaced says that the known pairs are a quorum, and that no other instance of the key excludes a takeover during an interruption of the process.
-	MayBeReplaced bool
 	// StoredHeight and ProvenHeight, unless zero, name missing blocks that are final: by the own checkpoint
-	// or stored proofs, and by a peer's verified proof. ClaimedHeight is the highest that a peer states.
-	StoredHeight, ProvenHeight, ClaimedHeight uint64
-	// TipAge is the result of EstimateTipAge.
-	TipAge time.Duration
-	// OwnFlags are those of the own replies.
-	OwnFlags protocol.ReplyFlags
-	// HasUnknownHeight says that a connected peer has not stated its height yet.
-	HasUnknownHeight bool
-	// AwaitsUnlistedDial, unless nil, reports whether the process has accepted connections for less than
-	// minWait, or has a handshake or session in progress that may still prove a later block.
-	AwaitsUnlistedDial func(minWait time.Duration) bool
+	// or stored proofs, and by a peer's verified proof.
+	StoredHeight, ProvenHeight uint64
 }
 
 // CanUseRelays reports whether queries may travel in envelopes. Those of a failover pair may not: a
-// validator that is connected to neither instance cannot tell whether the other is alive (rule 14).
+// validator that is connected to neither instance cannot tell whether the other is alive (rule V4).
 func (in Input) CanUseRelays() bool { return in.Role != peers.RoleStandby && !in.Pairs.Has(in.Self) }
 
 // Actions are what the caller must do after Advance.
@@ -87,7 +68,7 @@ type Actions struct {
 	Unreachable []types.NodeID
 }
 
-// Recovery is the progress of one process through rules 13 and 14.
+// Recovery is the progress of one process through rules V3 and V4. It is a state machine with no effects or clock.
 type Recovery struct {
 	slot        time.Duration
 	tuning      *tuning.Recovery
@@ -95,11 +76,9 @@ type Recovery struct {
 	connections Connections
 
 	query *query
-	// restartedAt is the time of the last Restart, or zero.
-	restartedAt time.Duration
 	// outdatedQueryCount counts the second queries of this recovery that hasOutdatedReplies has rejected.
 	outdatedQueryCount int
-	// nextStandbyQueryAt limits the restarts of rule 13 to one per ResendInterval. Each skips two
+	// nextStandbyQueryAt limits the restarts of rule V3 to one per ResendInterval. Each skips two
 	// views without delay, and the second query can make the process a standby again.
 	nextStandbyQueryAt time.Duration
 	// lastSkippedView is w+1, the last view in which the key may have signed.
@@ -117,17 +96,17 @@ func New(slot time.Duration, values *tuning.Recovery, random *rand.Rand, connect
 	}
 }
 
-// Restart discards the query. The next first query waits for dials like that of a process that has started at now.
-func (r *Recovery) Restart(now time.Duration) { r.query, r.restartedAt = nil, now }
+// Restart discards the query.
+func (r *Recovery) Restart() { r.query = nil }
 
 // GetLastSkippedView returns the last view in which an earlier process may have signed.
 func (r *Recovery) GetLastSkippedView() types.View { return r.lastSkippedView }
 
-// GetApprovalFloor returns the lowest source round that may be approved (rule 13.4).
+// GetApprovalFloor returns the lowest source round that may be approved (rule V3.4).
 func (r *Recovery) GetApprovalFloor() uint64 { return r.approvalFloor }
 
 // MustSkip reports whether the process may neither propose nor approve in view, whatever
-// its role (rules 10 and 13.2).
+// its role (rules 10 and V3).
 func (r *Recovery) MustSkip(view types.View) bool {
 	return view <= r.lastSkippedView || view == types.FirstView(view.Era())
 }
@@ -168,7 +147,7 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 		return in.Role
 	case in.Role != peers.RoleStandby && q.set.ExceedsThird(q.set.SumStake(q.duplicates)):
 		return peers.RoleStandby
-	case in.Role == peers.RoleActive, q.set.Era() != in.Turn.Set.Era(), !r.canEndQuery(in):
+	case in.Role == peers.RoleActive, q.set.Era() != in.Turn.Set.Era(), !q.canEnd(in):
 		return in.Role
 	case !in.IsValidator:
 		return peers.RoleObserver
@@ -179,7 +158,7 @@ func (r *Recovery) chooseRole(in Input) peers.Role {
 		return in.Role // Another instance may have entered RoleRecovering concurrently.
 	default:
 		assert.That(in.Turn.View > r.lastSkippedView, "recovery ends in view %d, which it must skip", in.Turn.View)
-		// The highest round is 2p, or 2p+1 if view p has a certificate(F) (rule 13.4).
+		// The highest round is 2p, or 2p+1 if view p has a certificate(F) (rule V3.4).
 		r.approvalFloor = in.Status.GetHighestRound()
 		return peers.RoleActive
 	}
@@ -217,7 +196,7 @@ func (r *Recovery) renewQuery(in Input) {
 	}
 }
 
-// needsRepetition reports whether the uncounted replies would complete the query (rule 13.3). After ResendInterval
+// needsRepetition reports whether the uncounted replies would complete the query (rule V3.3). After ResendInterval
 // it suffices that they would make a quorum, because only such a query asks for confirmations and notices them.
 func (r *Recovery) needsRepetition(age time.Duration) bool {
 	q := r.query

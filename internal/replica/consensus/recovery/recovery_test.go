@@ -50,7 +50,6 @@ func (s *script) FindPreferred(node types.NodeID) (wire.Peer, bool) {
 func (s *script) FindReachable(node types.NodeID) (wire.Peer, bool) { return s.FindPreferred(node) }
 func (s *script) IsActive(node types.NodeID) bool                   { return s.active.Has(node) }
 func (s *script) ListHubs() types.Bitmap                            { return types.NewBitmap(1, 2, 3, 4, 5) }
-func (s *script) ListNonHubs() []types.NodeID                       { return []types.NodeID{6, 0} }
 
 func (s *script) expectRole(step string, expected peers.Role) {
 	s.t.Helper()
@@ -100,13 +99,15 @@ func TestRecoveryIsTwoQueriesAroundTwoSkippedViews(t *testing.T) {
 	}
 }
 
-func TestRepliersWithoutCurrentStateCountOnlyAllTogetherAndAsKnownInstances(t *testing.T) {
+func TestRepliersWithoutCurrentStateCountOnlyBesideAThirdWithItAndAsKnownInstances(t *testing.T) {
 	s := newScript(t)
-	s.sendReplies(false, 1, 1, 2, 3, 4, 5)
+	s.current = types.NewBitmap(1, 2)
+	s.sendReplies(false, 1, 1, 2, 3, 4, 5, 6)
 	s.in.Now = 1000 * slot
-	s.expectRole("all validators but one", peers.RoleSyncing)
-	s.sendReplies(false, 1, 6)
-	s.expectRole("all validators", peers.RoleRecovering)
+	s.expectRole("all validators, two of them with current state", peers.RoleSyncing)
+	s.current.Add(3)
+	s.sendReplies(false, 1, 3)
+	s.expectRole("three with current state", peers.RoleRecovering)
 	s.in.Turn = s.NewTurn(startView + 2)
 	s.expectRole("the skipped views", peers.RoleRecovering)
 	s.sendReplies(false, 2, 1, 2, 3, 4, 5, 6)
@@ -138,27 +139,6 @@ func TestStandbyFollowsAThirdOfTheStakeAndAsksAgainEachSlot(t *testing.T) {
 	}
 	s.sendReplies(true, 0, 1, 2, 3, 4)
 	s.expectRole("the other instance's end", peers.RoleRecovering)
-}
-
-func TestQueryNeedsNonHubsOnceTheHubsStopAnswering(t *testing.T) {
-	values := tuning.NewDefaults(slot).Recovery
-	for name, test := range map[string]struct {
-		repliers []types.NodeID
-		delay    time.Duration
-	}{
-		"non-hubs can complete the quorum": {[]types.NodeID{1, 2, 3}, values.WideningInterval},
-		"no quorum is possible":            {[]types.NodeID{1, 2}, values.FallbackDelay},
-	} {
-		s := newScript(t)
-		s.sendReplies(true, 0, test.repliers...)
-		for _, elapsed := range []time.Duration{0, test.delay - values.SendInterval, test.delay + slot} {
-			s.in.Now = values.SendInterval + elapsed
-			s.expectRole("too few replies", peers.RoleSyncing)
-			if isDeferred := s.ListDeferredNodes().Has(6); isDeferred != (elapsed < test.delay) {
-				t.Errorf("%s: %v after the last reply, the non-hub is deferred: %t", name, elapsed, isDeferred)
-			}
-		}
-	}
 }
 
 func TestQueryIsRepeatedAtOnceToAReplierThatBecomesActive(t *testing.T) {

@@ -14,8 +14,8 @@ func (r *Recovery) getReplyDelay(in Input) time.Duration {
 }
 
 // planSecondQuery uses the earlier replies to predict who will complete the new query. After a
-// common restart all validators ask at once, so it postpones the smaller ones that rule 12 does not
-// need, and a repetition under rule 13.3. The prediction decides only when messages are sent.
+// common restart all validators ask at once, so it postpones the smaller ones that rule V2 does not
+// need, and a repetition under rule V3.3. The prediction decides only when messages are sent.
 func (r *Recovery) planSecondQuery(in Input) {
 	q, byStake := r.query, peers.SortByStake(r.query.set)
 	var stake, currentStake uint64
@@ -40,7 +40,7 @@ func (r *Recovery) planSecondQuery(in Input) {
 	}
 }
 
-// hasOutdatedReplies reports whether the complete second query of a pair that needs a current majority (rule 14) may have
+// hasOutdatedReplies reports whether the complete second query of a pair that needs a current majority (rule V4) may have
 // replies from both sides of a partition. The limit doubles with each repetition, so that a slow network completes one.
 func (r *Recovery) hasOutdatedReplies(in Input) bool {
 	return r.query.needsCurrentMajority && in.Now-r.query.startedAt > (r.slot/4)<<r.outdatedQueryCount

@@ -64,10 +64,10 @@ func TestNewlyActiveValidatorIsAskedAgainOnlyIfItsReplyDidNotCount(t *testing.T)
 	}
 }
 
-func TestSecondQueryPostponesNobodyWithoutCurrentState(t *testing.T) {
+func TestSecondQueryPostponesNobodyIfItNeedsTheCurrentStateOfTheSmallest(t *testing.T) {
 	s := newScriptWithCount(t, largeValidatorCount)
+	s.current = types.NewBitmap(listNodes(largeValidatorCount-largeValidatorCount/3-1, largeValidatorCount-1)...)
 	s.sendReplies(false, 0, listNodes(1, largeValidatorCount-1)...)
-	s.in.Now = inboundDialWait
 	s.expectRole("the first query", peers.RoleRecovering)
 	s.in.Turn, s.recipients = s.NewTurn(startView+2), nil
 	if s.expectRole("the skipped views", peers.RoleRecovering); len(s.recipients) != largeValidatorCount-1 {

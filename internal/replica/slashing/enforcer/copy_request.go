@@ -31,7 +31,9 @@ type waitingResponse struct {
 
 func (e *Enforcer) recordReceivedOffenders(node types.NodeID, records []types.Evidence) {
 	for index := range records {
-		e.copies.received[node] = e.copies.received[node].Union(voteindex.FilterSigners(records[index].Offenders(), e.registry.HasDeposit))
+		e.copies.received[node] = e.copies.received[node].Union(
+			voteindex.FilterSigners(records[index].Offenders(), e.registry.HasDeposit),
+		)
 	}
 }
 
@@ -53,19 +55,34 @@ func isCopyHeader(votes *types.Aggregate) bool { return votes.Link == types.Link
 // sendCopyRequests sends votes in consecutive requests. It calls done once, with nil if peer has acknowledged all.
 func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, done func(error)) {
 	count := min(len(votes), maxVotesPerCopyRequest)
-	request := voteCheckRequest(slices.Concat([]types.Aggregate{{Multisignature: types.Multisignature{Signers: signers}}}, votes[:count]))
-	loop.Call(e.ctx, peer, wire.KindVoteCheckRequest, &request, replicationTimeoutSlots*e.ctx.Slot, func(_ *voteCheckResponse, err error) {
-		if err == nil && count < len(votes) {
-			e.sendCopyRequests(peer, signers, votes[count:], done)
-		} else {
-			done(err)
-		}
-	})
+	request := voteCheckRequest(
+		slices.Concat([]types.Aggregate{{Multisignature: types.Multisignature{Signers: signers}}}, votes[:count]),
+	)
+	loop.Call(
+		e.ctx,
+		peer,
+		wire.KindVoteCheckRequest,
+		&request,
+		replicationTimeoutSlots*e.ctx.Slot,
+		func(_ *voteCheckResponse, err error) {
+			if err == nil && count < len(votes) {
+				e.sendCopyRequests(peer, signers, votes[count:], done)
+			} else {
+				done(err)
+			}
+		},
+	)
 }
 
 // serveCopyRequest responds once the node has fsynced votes, and the evidence that preceded them. It logs the votes
-// before their signature checks, which a flood can delay. It does not respond if it lacks one of signers or drops a vote.
-func (e *Enforcer) serveCopyRequest(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, respond func(codec.Value)) {
+// before their signature checks, which a flood can delay. It does not respond if it lacks one of signers or drops a
+// vote.
+func (e *Enforcer) serveCopyRequest(
+	peer wire.Peer,
+	signers types.Bitmap,
+	votes []types.Aggregate,
+	respond func(codec.Value),
+) {
 	if !areRegistered(e.registry, signers) {
 		return
 	}
@@ -81,7 +98,10 @@ func (e *Enforcer) serveCopyRequest(peer wire.Peer, signers types.Bitmap, votes 
 	}
 	sendResponse := func() {
 		if len(accepted) == len(votes) {
-			e.copies.responses[peer.Node] = waitingResponse{offenders: offenders, send: func() { respond(new(voteCheckResponse)) }}
+			e.copies.responses[peer.Node] = waitingResponse{
+				offenders: offenders,
+				send:      func() { respond(new(voteCheckResponse)) },
+			}
 			e.sendDueResponses()
 		}
 	}

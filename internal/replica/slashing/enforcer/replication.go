@@ -125,9 +125,12 @@ func (c *replication) addRequest(r *request) (needsCopy bool) {
 
 // addSubmission reports whether an accepted submission needs a copy.
 func (c *replication) addSubmission(submitted *submission) bool {
-	offenders := voteindex.FilterSigners(submitted.listAccused().Intersect(c.pending.Offenders), func(key types.NodeID) bool {
-		return !c.holdings[key].isReplicated
-	})
+	offenders := voteindex.FilterSigners(
+		submitted.listAccused().Intersect(c.pending.Offenders),
+		func(key types.NodeID) bool {
+			return !c.holdings[key].isReplicated
+		},
+	)
 	c.offenders = c.offenders.Union(offenders)
 	if submitted.isVerified && submitted.votes != nil && c.needsRecording(c.registry, submitted.votes) {
 		// A request of the API fits into one message.

@@ -32,7 +32,12 @@ func newPairWithHaltStore() (*cluster, *memoryHaltStore) {
 func (c *cluster) requireHaltWithReport(t *testing.T, node *testNode) {
 	t.Helper()
 	if report := node.Report(); !node.IsHalted() || report == nil || report.Height != c.Height {
-		t.Fatalf("halted is %t and the report %v, expected a halt with a report of height %d", node.IsHalted(), report, c.Height)
+		t.Fatalf(
+			"halted is %t and the report %v, expected a halt with a report of height %d",
+			node.IsHalted(),
+			report,
+			c.Height,
+		)
 	}
 }
 

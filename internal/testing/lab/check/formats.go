@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"strconv"
@@ -134,6 +135,10 @@ func hashGenesis(g *types.Genesis) types.Hash {
 			l = l.addUint32(uint32(node.Node)).addText32(node.FailureDomain)
 		}
 		l = l.addUint64(uint64(max(0, g.Version5Time.UnixMilli())))
+		l = l.addUint64(*cmp.Or(g.MassRestartPercent, new(uint64(95))))
+		for _, v := range g.Validators {
+			l = l.addBytes(v.Incarnation[:]...)
+		}
 	}
 	if g.Predecessor != nil {
 		l = l.addPredecessor(g.Predecessor)

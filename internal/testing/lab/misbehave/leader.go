@@ -25,7 +25,7 @@ func (e *faultyEnforcer) SelectForBlock(parent *ledger.Registry) (evidence []typ
 		evidence, strayVotes = e.Enforcer.SelectForBlock(parent)
 	}
 	if e.node.isEnabled(TwoBlocks) {
-		e.node.buildSecondBlock(evidence, strayVotes)
+		e.node.buildSecondBlock(evidence, strayVotes, e.node.proposeSecondBlock)
 	}
 	return evidence, strayVotes
 }
@@ -38,14 +38,14 @@ func (e *faultyEnforcer) AllowBlock(block *types.Block, result *ledger.Result, l
 func getsSecondBlock(peer wire.Peer) bool { return peer.Node%2 == 1 }
 
 // buildSecondBlock builds the valid block that consists of the first segment of
-// the replica's stream, and proposes it before the second segment exists.
-func (n *faultyNode) buildSecondBlock(evidence []types.Evidence, strayVotes []types.Aggregate) {
+// the replica's stream, and passes it to done before the second segment exists.
+func (n *faultyNode) buildSecondBlock(evidence []types.Evidence, strayVotes []types.Aggregate, done func(*types.Header)) {
 	view, parent := n.turn.View, *n.replica.Chain.Finality()
 	slot := max(parent.Header.Slot+1, n.home.Genesis.LastEndedSlot(n.Now()))
 	prologue := &chain.Prologue{View: view, Slot: slot, Parent: parent, Evidence: evidence, StrayVotes: strayVotes}
 	builder, err := n.replica.Chain.Begin(prologue, func(header *types.Header, err error) {
 		if err == nil && n.turn.View == view {
-			n.proposeSecondBlock(header)
+			done(header)
 		}
 	})
 	if err == nil {

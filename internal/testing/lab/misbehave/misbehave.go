@@ -82,6 +82,7 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 	r.Consensus.OnTurn = func(turn schedule.Turn) {
 		n.turn = turn
 		handleTurn(turn)
+		n.After(0, n.voteAsSecondLeader)
 		r.Pipeline.OrdersNothing = n.isEnabled(SlowLeader)
 		if n.isForging = n.isEnabled(ForgedTransfers) && r.Peers.IsSelf(turn.Leader); n.isForging {
 			n.After(0, func() { n.proposeForgedBlock(turn) })
@@ -97,7 +98,6 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 			return original.Dispatch(peer, kind, payload)
 		})
 	}
-	r.Context.RunEvery(r.Context.Slot/8, n.leaveStandby)
 	n.startFlooder()
 }
 
@@ -116,7 +116,7 @@ func (n *faultyNode) interceptReceive(peer wire.Peer, kind wire.Kind, payload []
 		n.Env.Send(peer, wire.KindRepairOffer, payload)
 		return false
 	}
-	return kind != wire.KindDuplicate || !n.isEnabled(UnprotectedPair)
+	return true
 }
 
 // dataKinds are the kinds that Withhold never sends.

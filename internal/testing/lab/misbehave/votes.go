@@ -45,11 +45,18 @@ func replaceTarget(link types.Link) types.Link {
 	return link
 }
 
-// leaveStandby makes both instances of a pair active, contrary to rule 14.
-func (n *faultyNode) leaveStandby() {
-	if table := n.replica.Peers; table.Role() == peers.RoleStandby && n.isEnabled(UnprotectedPair) {
-		table.SetRole(peers.RoleActive)
+// voteAsSecondLeader lets a standby lead its key's view too, contrary to rule 14. It votes for its own block.
+func (n *faultyNode) voteAsSecondLeader() {
+	table := n.replica.Peers
+	if table.Role() != peers.RoleStandby || !table.IsSelf(n.turn.Leader) || !n.isEnabled(UnprotectedPair) {
+		return
 	}
+	n.buildSecondBlock(nil, nil, func(header *types.Header) {
+		link := (&types.Justification{Header: *header}).NextLink(header.View)
+		for _, peer := range table.ListConnected() {
+			n.sendVote(peer, link)
+		}
+	})
 }
 
 // sendWithBadSignatures replaces each signature by a well-formed one of another

@@ -55,6 +55,6 @@ func (r *runner) confirmDisk(ctx context.Context, node *managedNode) (isConfirme
 	if match == nil {
 		return false, fmt.Errorf("node %d is %s without a confirmation code: %s", node.index, status.State, status.WaitingReason)
 	}
-	err = node.home.ConfirmIntactDisk(ctx, match[1])
+	err = node.home.ConfirmIntactDisk(ctx, match[1], false)
 	return err == nil, err
 }

@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/types"
+)
+
+var errStoreDown = errors.New("simulated digest store is down")
+
+// Outage is what a digest store does with the calls that it fails.
+type Outage int
+
+// The outages.
+const (
+	// OutageNone is a store that answers.
+	OutageNone Outage = iota
+	// OutageRefuses applies no write.
+	OutageRefuses
+	// OutageLosesReplies applies each write at once.
+	OutageLosesReplies
+	// OutageDelaysWrites applies each write up to maxLateWriteDelay after its failure.
+	OutageDelaysWrites
+)
+
+const maxLateWriteDelay = 6 * Slot
+
+// DigestStore is the content and the condition of one store. Hosts of one key can share a persistent one.
+type DigestStore struct {
+	Outage Outage
+	// Delay is added to each job of the lanes that call the store.
+	Delay time.Duration
+
+	isPersistent bool
+	digests      map[types.IncarnationID]types.Hash
+	haltRecord   []byte
+	// lateWritesEndAt is when the last write of OutageDelaysWrites has been applied.
+	lateWritesEndAt time.Duration
+}
+
+func newDigestStore(isPersistent bool) *DigestStore {
+	return &DigestStore{isPersistent: isPersistent, digests: map[types.IncarnationID]types.Hash{}}
+}
+
+// isFaulty is false for a nil store.
+func (s *DigestStore) isFaulty() bool { return s != nil && (s.Outage != OutageNone || s.Delay > 0) }
+
+func (s *DigestStore) swapDigest(incarnation types.IncarnationID, expected, next types.Hash) error {
+	switch {
+	case s.digests[incarnation] != expected:
+		return signer.ErrDigestMismatch
+	case next == types.Hash{}:
+		delete(s.digests, incarnation)
+		return nil
+	case !s.isPersistent:
+		clear(s.digests) // The file on tmpfs has one entry.
+	}
+	s.digests[incarnation] = next
+	return nil
+}
+
+// getStore returns the best store of h.
+func (h *Host) getStore() *DigestStore {
+	if h.PersistentStore != nil {
+		return h.PersistentStore
+	}
+	return h.volatileStore
+}
+
+// recordStoreFault marks each host that shares the best store of h.
+func (h *Host) recordStoreFault() {
+	for _, other := range h.cluster.listHosts(func(other *Host) bool { return other.getStore() == h.getStore() }) {
+		other.recordIncarnationFault()
+	}
+}
+
+// TakeStoreBackup returns a function that rolls the best store of h back to its present digests.
+// The key then counts as Byzantine for the safety conditions.
+func (h *Host) TakeStoreBackup() (rollBack func()) {
+	digests := maps.Clone(h.getStore().digests)
+	return func() {
+		h.cluster.recordEvent("store_rolled_back", h)
+		h.cluster.untrustedKeys.Add(h.Node)
+		h.getStore().digests = maps.Clone(digests)
+		h.recordStoreFault()
+	}
+}
+
+// storeClient implements signer.DigestStore. Each write is an effect of its process.
+type storeClient struct {
+	*DigestStore
+	process *process
+}
+
+func (p *process) buildStores() signer.Stores {
+	stores := signer.Stores{Volatile: storeClient{p.host.volatileStore, p}}
+	if store := p.host.PersistentStore; store != nil {
+		stores.Persistent = storeClient{store, p}
+	}
+	return stores
+}
+
+func (c storeClient) IsPersistent() bool { return c.isPersistent }
+
+func (c storeClient) checkOutage() error {
+	if c.Outage == OutageNone {
+		return nil
+	}
+	c.process.host.recordIncarnationFault()
+	return errStoreDown
+}
+
+func (c storeClient) LoadDigest(incarnation types.IncarnationID) (types.Hash, error) {
+	if err := c.checkOutage(); err != nil {
+		return types.Hash{}, err
+	}
+	return c.digests[incarnation], nil
+}
+
+func (c storeClient) SwapDigest(incarnation types.IncarnationID, expected, next types.Hash) error {
+	if !c.process.allowEffect(Effect{IsSync: true}) {
+		return errCrashed
+	}
+	swap := func() { _ = c.swapDigest(incarnation, expected, next) } // The caller never sees the result.
+	switch cluster := c.process.cluster; c.Outage {
+	case OutageNone:
+		err := c.swapDigest(incarnation, expected, next)
+		if h := c.process.host; err == nil && next != (types.Hash{}) && cluster.Elapsed() >= c.lateWritesEndAt {
+			h.swappedIncarnation = incarnation
+		}
+		return err
+	case OutageLosesReplies:
+		swap()
+	case OutageDelaysWrites:
+		c.lateWritesEndAt = cluster.Elapsed() + maxLateWriteDelay
+		cluster.Schedule(cluster.drawDuration(maxLateWriteDelay), swap)
+	case OutageRefuses:
+	}
+	return c.checkOutage()
+}
+
+func (c storeClient) LoadHalt() ([]byte, error) {
+	if err := c.checkOutage(); err != nil {
+		return nil, err
+	}
+	return c.haltRecord, nil
+}
+
+func (c storeClient) StoreHalt(record []byte) error {
+	if !c.process.allowEffect(Effect{IsSync: true}) {
+		return errCrashed
+	}
+	if err := c.checkOutage(); err != nil {
+		return err
+	}
+	c.haltRecord = record
+	return nil
+}
