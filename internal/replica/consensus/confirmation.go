@@ -25,7 +25,9 @@ func (e *Engine) ConfirmIntactDisk(acceptsRollback bool) error {
 	}
 	e.ctx.Logger.Warn("the operator has confirmed the disk", "height", e.status.GetHeight(), "rolled_back", e.isRolledBack())
 	if e.isFenced() {
-		e.incarnation.changeIdentity(func(fence *signer.Fence) { fence.ConfirmedEntries = e.listConfirmableEntries() })
+		e.incarnation.changeIdentity(func(fence *signer.Fence) {
+			fence.Confirmed, fence.ConfirmedEntries = e.signerState.ID, e.listConfirmableEntries()
+		})
 	} else {
 		e.version4.Confirm()
 	}

@@ -56,6 +56,8 @@ type Fence struct {
 	// MarksStandby sets Identity.IsMarkedStandby, and ConfirmedEntries, unless nil, replace those of the Identity.
 	MarksStandby     bool
 	ConfirmedEntries []types.IncarnationID
+	// Confirmed, unless zero, is the only incarnation that ConfirmedEntries apply to.
+	Confirmed types.IncarnationID
 	// ReturnsToStore asks for an attempt to use the best configured store again.
 	ReturnsToStore bool
 }
@@ -321,7 +323,7 @@ func (s *Signer) applyFence(fence *Fence) error {
 	if fence.ReturnsToStore {
 		s.storeErr = s.returnToStore(fence.Entry)
 	}
-	if fence.ConfirmedEntries != nil {
+	if fence.ConfirmedEntries != nil && (fence.Confirmed.IsZero() || fence.Confirmed == own.ID) {
 		own.ConfirmedEntries = fence.ConfirmedEntries
 	}
 	// The entries are in the order of their blocks, and one that the registry has passed confirms nothing.
