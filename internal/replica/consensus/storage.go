@@ -106,11 +106,13 @@ func (s *storage) restoreStatus(record signer.Stored) (lastSignedView *types.Vie
 	return new(entered.GetView()), nil
 }
 
-// listRecoverableProofs returns the lost proofs whose blocks are back. Each may be the only
+// listRecoverableProofs returns the lost proofs whose blocks are back, or can be fetched from their signers. Each may be the only
 // reachable copy, and the vote watermark can forbid the votes that would rebuild it.
 func (s *storage) listRecoverableProofs() []*protocol.Proof {
 	s.lostProofs = slices.DeleteFunc(s.lostProofs, func(proof *protocol.Proof) bool { return !s.status.IsHigher(proof) })
-	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool { return !s.Chain.HasExecutedBlock(proof.Header.Hash()) })
+	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool {
+		return !s.Chain.HasExecutedBlock(proof.Header.Hash()) && (proof.IsFinal() || !s.Peers.Role().CanVote())
+	})
 }
 
 // getStoredHeight returns the highest missing block that the checkpoint or a lost proof shows to be final, or zero.
