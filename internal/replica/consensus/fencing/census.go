@@ -81,10 +81,16 @@ func (c *Census) ChooseKind(view types.View, failedViewCount int) (kind types.Pe
 		return types.PermitOrdinary, true
 	case !c.CanComplete(types.PermitMassRestart):
 		return types.PermitMajority, c.CanComplete(types.PermitMajority)
-	case c.CanComplete(types.PermitMajority) && (failedViewCount < failedViewsBeforeMassRestart || view%2 == 0):
+	case c.CanComplete(types.PermitMajority) && (failedViewCount < failedViewsBeforeMassRestart || view%2 == 0 || !c.canMassRestartHelp()):
 		return types.PermitMajority, true
 	}
 	return types.PermitMassRestart, true
+}
+
+// canMassRestartHelp reports whether silent validators can fail a majority permit, and not a mass restart.
+func (c *Census) canMassRestartHelp() bool {
+	spareStake := c.registeredStake + c.candidateStake - c.markedStake - c.thresholds.GetMassRestartStake()
+	return c.registeredStake < c.thresholds.GetMajorityStake()+spareStake
 }
 
 // FillReport sets the fields of report that describe the network. byStake has the validators by descending stake.
