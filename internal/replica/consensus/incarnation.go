@@ -182,7 +182,7 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 		return role
 	}
 	i.catchUp.Advance(fencing.CatchUpInput{
-		Now: i.ctx.Elapsed(), IsRegistered: i.IsRegistered(), ReadClaims: i.readClaims,
+		Now: i.ctx.Elapsed(), IsRegistered: i.IsRegistered(), ReadClaims: i.readClaims, MayBeReplaced: i.isPairedQuorum(),
 		Height: i.status.GetHeight(), StoredHeight: i.storage.getStoredHeight(), ProvenHeight: provenHeight,
 	}, &i.ctx.Tuning().Fencing)
 	mustYield := false
@@ -203,6 +203,12 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 		return peers.RoleStandby
 	}
 	return peers.RoleRecovering
+}
+
+// isPairedQuorum reports whether the own key is a quorum alone, and has a second address.
+func (i *incarnation) isPairedQuorum() bool {
+	own := i.findOwnValidator()
+	return own != nil && len(own.Addresses) > 1 && i.tip.Set.IsQuorum(i.tip.Set.SumStake(types.NewBitmap(own.Index)))
 }
 
 // readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.

@@ -10,6 +10,8 @@ import (
 type CatchUpInput struct {
 	Now          time.Duration
 	IsRegistered bool
+	// MayBeReplaced says that the key has a second address, and is a quorum alone.
+	MayBeReplaced bool
 	// Height is the own finalized one. StoredHeight and ProvenHeight, unless zero, name missing blocks that are
 	// final: by the own checkpoint or stored proofs, and by a peer's verified proof.
 	Height, StoredHeight, ProvenHeight uint64
@@ -35,6 +37,9 @@ func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
 	}
 	if c.IsDone || in.StoredHeight > 0 {
 		return
+	}
+	if in.MayBeReplaced && in.Now < values.ClaimTimeout {
+		return // Only the other instance can show that it has taken over, and its dial takes time.
 	}
 	isQuorumReached, maxHeight := in.ReadClaims()
 	hasHigherClaim := maxHeight > in.Height
