@@ -129,6 +129,12 @@ func (i *incarnation) handleTick() {
 	for _, node := range i.Peers.ListPairs() {
 		i.checkPair(node)
 	}
+	// Copies of one disk that share a store keep one ID until each has tried a swap, and peers ask only one to sign.
+	for _, instance := range i.Peers.ListInstances(i.Peers.SelfPeer().Node) {
+		if notice := i.roster.Describe(instance).Notice; notice != nil && notice.ID == i.signerState.ID && i.changeCount == 0 {
+			i.changeIdentity(func(fence *signer.Fence) { fence.SwapsDigest = true })
+		}
+	}
 }
 
 // handleTip runs for each new tip. A registration changes which instance of its key is preferred.

@@ -58,6 +58,8 @@ type Fence struct {
 	ConfirmedEntries []types.IncarnationID
 	// Confirmed, unless zero, is the only incarnation that ConfirmedEntries apply to.
 	Confirmed types.IncarnationID
+	// SwapsDigest asks for a swap even if the watermarks are unchanged.
+	SwapsDigest bool
 	// ReturnsToStore asks for an attempt to use the best configured store again.
 	ReturnsToStore bool
 }
@@ -319,6 +321,9 @@ func (s *Signer) applyFence(fence *Fence) error {
 			return err
 		}
 		s.createIncarnation(locationPersistent)
+	}
+	if fence.SwapsDigest {
+		s.savedFenced = nil
 	}
 	if fence.ReturnsToStore {
 		s.storeErr = s.returnToStore(fence.Entry)
