@@ -160,6 +160,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	e.incarnation = newIncarnation(shared, e.storage)
 	e.storeMonitor = &storeMonitor{incarnation: e.incarnation}
 	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage, incarnation: e.incarnation}
+	e.incarnation.onConnection = e.leader.repeatProposal
 	e.trigger = loop.NewTrigger(ctx, e.advance)
 	lastSignedView, err := e.storage.restoreStatus(stored)
 	if err != nil {

@@ -20,7 +20,9 @@ type incarnation struct {
 	*core
 	storage *storage
 	roster  *fencing.Roster
-	catchUp fencing.CatchUp
+	// onConnection is called for each new connection.
+	onConnection func(wire.Peer)
+	catchUp      fencing.CatchUp
 	// changeCount requests that change the signer's identity have not returned.
 	changeCount int
 
@@ -93,6 +95,7 @@ func (i *incarnation) HandleConnection(peer wire.Peer) {
 	if i.sentNotice != nil {
 		i.ctx.Send(peer, wire.KindIncarnation, codec.Encode(&i.notice))
 	}
+	i.onConnection(peer)
 }
 
 // RankInstance implements peers.Listener.

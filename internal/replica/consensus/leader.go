@@ -38,6 +38,9 @@ type leaderState struct {
 	permitsDueAt time.Duration
 	// sealed is the unsigned proposal, from when its block is complete until it is sent.
 	sealed *protocol.Proposal
+	// sentProposal is the encoded proposal, once it has been sent at sentAt.
+	sentProposal []byte
+	sentAt       time.Duration
 	// repeatInterval is zero until the leader has asked for signatures.
 	repeatAt, repeatInterval time.Duration
 }
@@ -155,9 +158,19 @@ func (l *leader) sendProposal() *verified.Proposal {
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)
 	l.collection.collectView(proposal)
-	l.Peers.Broadcast(wire.KindProposal, codec.Encode(proposal))
+	l.state.sentProposal, l.state.sentAt = codec.Encode(proposal), l.ctx.Elapsed()
+	l.Peers.Broadcast(wire.KindProposal, l.state.sentProposal)
 	l.scheduleRepeat(2 * l.ctx.Tuning().Views.RoundDelay)
 	return checked
+}
+
+// repeatProposal sends the proposal on a new connection, while the view has no permit. The quorum may need that peer.
+// An older proposal than a slot can lack evidence that was shown during a halt.
+func (l *leader) repeatProposal(peer wire.Peer) {
+	isRecent := l.state != nil && l.state.sentProposal != nil && l.ctx.Elapsed()-l.state.sentAt < l.ctx.Slot
+	if isRecent && l.isFenced() && l.status.GetHighestRound() < l.turn.View.Round() {
+		l.ctx.Send(peer, wire.KindProposal, l.state.sentProposal)
+	}
 }
 
 func (l *leader) handleLateVotes(sender wire.Peer, votes *protocol.LateVotes) {
