@@ -233,6 +233,9 @@ func (t *Table) drawByStake(nodes []types.NodeID, count int) []types.NodeID {
 // handleAnswer takes a relayed presence, which counts only if it answers an open probe.
 func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 	t, target := r.table, r.getRemote(origin.Node)
+	if answer.role == RoleStandby && t.find(origin) != nil {
+		return // A relay that reaches only the connected standby must not hide the primary.
+	}
 	index := slices.IndexFunc(r.search.probes, func(probe searchProbe) bool {
 		return probe.nonce == answer.echo && probe.target == origin.Node && probe.relay == relay
 	})
