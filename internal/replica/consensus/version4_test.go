@@ -40,11 +40,12 @@ func TestInstanceWithEarlyRepliesStillBecomesAStandby(t *testing.T) {
 	s.WaitWithin(3*sim.Slot, "standby", func() bool { return second.HasRole(peers.RoleStandby) })
 }
 
-// Two of four validators hold a quorum but have no current state, so the first can
-// complete its query only by learning that the second has become active.
+// Two of four validators have no current state. The first is cut off from the others, which have, and
+// completes its query once the second has become active or relays their replies.
 func TestQueryIsRepeatedToAReplierThatBecomesActive(t *testing.T) {
-	s := startVersion4(t, sim.Config{Stakes: []uint64{30, 50, 10, 10}})
+	s := startVersion4(t, sim.Config{Stakes: []uint64{25, 41, 17, 17}})
 	waiting, replier := s.Hosts[0], s.Hosts[1]
+	s.DropKinds() // The deadlines do not apply.
 	s.Cut(s.Hosts[:1], s.Hosts[2:])
 	heal := s.Cut(s.Hosts[1:2], s.Hosts[2:])
 	for _, h := range s.Hosts[:2] {

@@ -13,12 +13,12 @@ import (
 const RollbackMarkerSuffix = "-rolled-back"
 
 // loadRollback sets isRolledBack if this start or an earlier one has detected a rollback. The marker
-// survives a reboot, and a digest that matches no record survives a further restore.
+// survives a reboot. A copy on tmpfs, or in version 4 a digest that matches no record, survives a further restore.
 func (s *Signer) loadRollback(isDetected bool) error {
 	path := s.config.Path + RollbackMarkerSuffix
 	_, err := s.config.FS.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if !isDetected {
+		if !isDetected && !s.hasVolatileMarker() {
 			return nil
 		}
 		err = s.createRollbackMarker(path)
@@ -27,6 +27,7 @@ func (s *Signer) loadRollback(isDetected bool) error {
 		return fmt.Errorf("store the rollback marker: %w", err)
 	}
 	if s.isRolledBack = true; !s.record.incarnation.ID.IsZero() {
+		s.setVolatileMarker(true)
 		return nil
 	}
 	if invalidRecord := []byte(RollbackMarkerSuffix); s.config.Digest.write(invalidRecord, invalidRecord) {
@@ -41,6 +42,28 @@ func (s *Signer) RecordRollback() error {
 	defer s.mutex.Unlock()
 	s.isActive = false
 	return s.loadRollback(true)
+}
+
+func (s *Signer) hasVolatileMarker() bool {
+	if s.config.Digest.FS == nil {
+		return false
+	}
+	_, err := s.config.Digest.FS.Stat(s.config.Digest.Path + RollbackMarkerSuffix)
+	return err == nil
+}
+
+// setVolatileMarker ignores errors, because the marker only guards against a false confirmation.
+func (s *Signer) setVolatileMarker(isSet bool) {
+	tmpfs, path := s.config.Digest.FS, s.config.Digest.Path+RollbackMarkerSuffix
+	switch {
+	case tmpfs == nil:
+	case !isSet:
+		_ = tmpfs.Remove(path)
+	default:
+		if file, err := tmpfs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			_ = file.Close()
+		}
+	}
 }
 
 func (s *Signer) createRollbackMarker(path string) error {
@@ -62,6 +85,7 @@ func (s *Signer) clearRollback() error {
 		return err
 	}
 	s.isRolledBack = false
+	s.setVolatileMarker(false)
 	return s.syncDirectory()
 }
 
