@@ -119,13 +119,23 @@ func (p *Payment) mayBeSamePayment(transfer *types.Transfer, receipt *types.Rece
 	return !isReusable || !receipt.BlockTime.Before(p.computeResendStart())
 }
 
+// getDayStart returns the start of the day that the content digest covers, or zero if the message has no time.
+func (p *Payment) getDayStart() time.Time {
+	if !p.RequestedTime.IsZero() || p.CreationTime.IsZero() {
+		return p.RequestedTime
+	}
+	year, month, day := p.CreationTime.Date()
+	return time.Date(year, month, day, 0, 0, 0, 0, p.CreationTime.Location())
+}
+
 // CheckAge fails if an earlier release may have paid another export of transfer before activationTime, under an ID
 // that ListIDs cannot know. That is so for an earlier message, and for a new export of a payment of an earlier date.
 func (p *Payment) CheckAge(transfer *types.Transfer, activationTime time.Time, uses []Use) error {
 	// Each export that keeps its EndToEndId has that ID, unless another payment had used it.
 	mayHaveOtherID := p.References.EndToEndID == "" ||
 		slices.ContainsFunc(uses, func(use Use) bool { return use.ID == p.References.EndToEndID })
-	isDatedEarlier := !p.RequestedTime.IsZero() && p.RequestedTime.Before(activationTime) &&
+	dayStart := p.getDayStart()
+	isDatedEarlier := !dayStart.IsZero() && dayStart.Before(activationTime) &&
 		p.CreationTime.Before(activationTime.Add(maxResendDelay))
 	if (p.CreationTime.IsZero() || !p.CreationTime.Before(activationTime)) && (!mayHaveOtherID || !isDatedEarlier) {
 		return nil
