@@ -48,3 +48,37 @@ func TestResumedReplayEndsTheDownloadOfACostlierSnapshot(t *testing.T) {
 		t.Fatalf("the download ended at height %d, expected a height below %d", client.Height, height)
 	}
 }
+
+func TestReplayPausesBesideACheaperSnapshotThatNeverArrives(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, getTestChain())
+	c.startNodes(1, longHeight)
+	client, isOffered := c.startNodes(1, 0)[0], false
+	c.Filter = func(message *looptest.Message) bool {
+		isOffered = isOffered || client.stateSync.displacesReplay()
+		return (message.Kind == wire.KindSnapshotResponse) != isOffered || message.Kind == wire.KindSnapshotRequest ||
+			(!isOffered && message.Kind != wire.KindSyncResponse)
+	}
+	c.requireWithinSlots(6, "snapshot download", client.stateSync.displacesReplay)
+	height := client.Height
+	c.requireWithinSlots(5, "replay of a range", func() bool { return client.Height > height })
+	c.RunFor(client.Context.Slot)
+	height = client.Height
+	if c.RunFor(2 * client.Context.Slot); client.Height != height || !client.stateSync.displacesReplay() {
+		t.Fatalf("the height rose from %d to %d within 3 slots of a range, expected a pause beside the download", height, client.Height)
+	}
+}
+
+func TestShortGapOfLargeBlocksTakesASnapshot(t *testing.T) {
+	t.Parallel()
+	for itemCount, takesSnapshot := range map[float64]bool{1: false, 1_000_000: true} {
+		c := newCluster(t, 1, getTestChain())
+		c.startNodes(1, snapshotHeight+2)
+		client := c.startNodes(1, snapshotHeight+2-testSnapshotIntervalBlocks)[0]
+		client.stateSync.averageItemCount = itemCount
+		c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindSyncResponse }
+		if c.RunFor(2 * client.Context.Slot); (client.Height == snapshotHeight) != takesSnapshot {
+			t.Errorf("with %v items per block the height is %d, expected the snapshot's: %t", itemCount, client.Height, takesSnapshot)
+		}
+	}
+}

@@ -76,7 +76,7 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 func (a *archiver) secureGroup(group interval.Range, limits pruningLimits) (isSecured bool, err error) {
 	canMove, canDelete := group.Last <= limits.moveHeight, group.Last <= limits.deleteHeight
 	awaitsBackfill := group.Last == max(limits.moveHeight, limits.deleteHeight)
-	if !(canMove || canDelete) || !a.hasFlushedIDs(group, awaitsBackfill && canMove) {
+	if (!canMove && !canDelete) || !a.hasFlushedIDs(group, awaitsBackfill && canMove) {
 		return false, nil
 	}
 	if canMove {
