@@ -25,7 +25,7 @@ type ArchiveNode struct {
 	Node   types.NodeID     `json:"node"`
 	Member string           `json:"member"`
 	State  ArchiveNodeState `json:"state" enum:"current,late,incomplete,exited"`
-	// FailureDomain is the one in the list, or else the one that the node declares, or else the host of its first address.
+	// FailureDomain is the list's, or else the one that the node declares, or else the host of its address.
 	FailureDomain string `json:"failure_domain,omitzero"`
 	// FirstHeight, LastHeight, Store and ExpiryTime are absent until the node has attested.
 	FirstHeight uint64        `json:"first_height,omitzero"`

@@ -78,7 +78,8 @@ func ValidateArchiveNodes(nodes []ArchiveNode) error {
 		domains = append(domains, node.FailureDomain)
 	}
 	if name, exists := FindDominantDomain(domains); exists {
-		return fmt.Errorf("failure domain %q has at least half of the %d archive nodes, expected fewer", name, len(nodes))
+		return fmt.Errorf("failure domain %q has at least half of the %d archive nodes, expected fewer",
+			name, len(nodes))
 	}
 	return nil
 }

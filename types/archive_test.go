@@ -24,9 +24,13 @@ func TestInvalidListsOfArchiveNodesAreRefused(t *testing.T) {
 		genesis := testnet.New(testnet.Config{Stakes: []uint64{1, 1, 1, 1, 1, 1}}).Genesis
 		genesis.Validators[5].Member = genesis.Validators[0].Member
 		for index, domain := range strings.Fields(c.domains) {
-			genesis.ArchiveNodes = append(genesis.ArchiveNodes, types.ArchiveNode{Node: c.ids[index], FailureDomain: domain})
+			genesis.ArchiveNodes = append(
+				genesis.ArchiveNodes,
+				types.ArchiveNode{Node: c.ids[index], FailureDomain: domain},
+			)
 		}
-		if err := genesis.Validate(); (err == nil) != (c.problem == "") || (err != nil && !strings.Contains(err.Error(), c.problem)) {
+		if err := genesis.Validate(); (err == nil) != (c.problem == "") ||
+			(err != nil && !strings.Contains(err.Error(), c.problem)) {
 			t.Errorf("nodes %v in %q give the error %v, expected %q", c.ids, c.domains, err, c.problem)
 		}
 		if genesis.Version = 4; genesis.Validate() == nil {
@@ -44,9 +48,14 @@ func TestInvalidArchiveAttestationsAreRefused(t *testing.T) {
 		"store ID is zero":   func(o *types.Operation) { o.Archive.Store = types.StoreID{} },
 		"must have 1 to 64 ": func(o *types.Operation) { o.Archive.FailureDomain = "a\nb" },
 	} {
-		operation := types.NewArchiveAttestation(0, types.ArchiveAttestation{FirstHeight: 1, LastHeight: 7, Store: types.StoreID{1}}, 9)
+		operation := types.NewArchiveAttestation(
+			0,
+			types.ArchiveAttestation{FirstHeight: 1, LastHeight: 7, Store: types.StoreID{1}},
+			9,
+		)
 		edit(operation)
-		if err := operation.Validate(); (err == nil) != (problem == "") || (err != nil && !strings.Contains(err.Error(), problem)) {
+		if err := operation.Validate(); (err == nil) != (problem == "") ||
+			(err != nil && !strings.Contains(err.Error(), problem)) {
 			t.Errorf("operation %+v gives the error %v, expected %q", operation.Archive, err, problem)
 		}
 	}

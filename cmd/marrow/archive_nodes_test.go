@@ -26,7 +26,9 @@ type pruningNetwork struct {
 
 func startPruningNetwork(t *testing.T) *pruningNetwork {
 	n := &pruningNetwork{workspace: newWorkspace(t)}
-	spec := testnet.Must(devnet.Spec{Stakes: slices.Repeat([]string{"100"}, len(n.stopNode)), Slot: testSlot}.Complete())
+	spec := testnet.Must(
+		devnet.Spec{Stakes: slices.Repeat([]string{"100"}, len(n.stopNode)), Slot: testSlot}.Complete(),
+	)
 	spec.BasePort = testnet.Must(devnet.FindBasePort(spec.CountPorts()))
 	n.network = nodetest.LoadNetwork(t, testnet.Must(devnet.Create(n.resolvePath("net"), spec)))
 	n.environment = []string{"MARROW_GENESIS=net/genesis.json", "MARROW_NODE=" + n.network.Nodes[5].API}
@@ -40,7 +42,10 @@ func (n *pruningNetwork) startNode(index int) {
 	const groupSize = 8
 	ctx, cancel := context.WithCancel(n.Context())
 	n.network.Homes[index].Config.Retention.Duration = groupSize * testSlot
-	options := node.Options{BlockGroupSize: groupSize, OnOpen: func(r *replica.Replica) { r.Syncer.SnapshotIntervalBlocks = 1 }}
+	options := node.Options{
+		BlockGroupSize: groupSize,
+		OnOpen:         func(r *replica.Replica) { r.Syncer.SnapshotIntervalBlocks = 1 },
+	}
 	waitForExit := n.network.StartNode(ctx, n.T, index, options)
 	n.stopNode[index] = func() {
 		cancel()
@@ -53,7 +58,13 @@ func (n *pruningNetwork) waitForStatus(index int, description string, isDone fun
 	nodetest.WaitUntil(n.T, func(ctx context.Context) error {
 		status, err := n.network.Clients[index].GetStatus(ctx)
 		if err == nil && !isDone(status) {
-			err = fmt.Errorf("node %d has %+v and %+v, expected %s", index, status.HistoryStatus, status.ArchiveNodes, description)
+			err = fmt.Errorf(
+				"node %d has %+v and %+v, expected %s",
+				index,
+				status.HistoryStatus,
+				status.ArchiveNodes,
+				description,
+			)
 		}
 		return err
 	})
@@ -69,7 +80,10 @@ func (n *pruningNetwork) waitUntilPruned(index int, height uint64) {
 // payInvoice returns the height of the payment of member with a constant ID.
 func (n *pruningNetwork) payInvoice(member int) uint64 {
 	n.Helper()
-	result := n.runJSON(0, fmt.Sprintf("transfer --key net/members/member%d.key --to member1 --amount 7.25 --id invoice-1", member))
+	result := n.runJSON(
+		0,
+		fmt.Sprintf("transfer --key net/members/member%d.key --to member1 --amount 7.25 --id invoice-1", member),
+	)
 	return uint64(result["height"].(float64))
 }
 
@@ -87,14 +101,24 @@ func TestPrunedHistoryIsServedByAnyNodeAndOutlastsItsArchiveNodes(t *testing.T) 
 	n.runMarrow(0, "status --wait active")
 	heights := []uint64{n.payInvoice(5), n.payInvoice(0)}
 	n.waitUntilPruned(5, heights[1])
-	n.requireSubstrings(n.runMarrow(0, "archive nodes").stdout, "member4", "current", "1 to ", `failure domain "127.0.0.1"`)
+	n.requireSubstrings(
+		n.runMarrow(0, "archive nodes").stdout,
+		"member4",
+		"current",
+		"1 to ",
+		`failure domain "127.0.0.1"`,
+	)
 	n.checkHistory(heights)
 
 	n.stopNode[5]()
 	n.requireNoError(os.RemoveAll(n.network.Homes[5].DataDirectory()))
 	n.startNode(5)
 	n.waitUntilPruned(5, heights[1])
-	n.waitForStatus(5, "an active node", func(status *apitypes.Status) bool { return status.State == apitypes.StateActive })
+	n.waitForStatus(
+		5,
+		"an active node",
+		func(status *apitypes.Status) bool { return status.State == apitypes.StateActive },
+	)
 	n.stopNode[0]()
 	n.stopNode[1]()
 	n.checkHistory(heights)
@@ -121,7 +145,11 @@ func (n *pruningNetwork) checkOfflineCommands(height uint64) {
 	n.stopNode[3]()
 	n.requireSubstrings(n.runMarrow(0, "audit net/nodes/0 --json").stdout, `"base_height": 0`)
 	export := fmt.Sprint("genesis export --height ", height, " --home net/nodes/")
-	n.requireEqual("hash of the successor", n.runJSON(0, export+"0 --output pruned")["hash"], n.runJSON(0, export+"3 --output complete")["hash"])
+	n.requireEqual(
+		"hash of the successor",
+		n.runJSON(0, export+"0 --output pruned")["hash"],
+		n.runJSON(0, export+"3 --output complete")["hash"],
+	)
 
 	n.environment = []string{"MARROW_GENESIS=net/genesis.json"}
 	n.requireSubstrings(n.runMarrow(0, "audit net/nodes/0").stderr, "pass --node")

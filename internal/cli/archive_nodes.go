@@ -27,7 +27,7 @@ func (a *app) newListArchiveNodesCommand() *cobra.Command {
 			a.printLine("At least %d stores attest the blocks through height %d, so other nodes may delete those.",
 				list.RequiredStoreCount, list.AttestedHeight)
 			if len(list.NextNodes) > 0 {
-				a.printLine("\nThis list takes effect once a majority of it has attested every block that may have been deleted:")
+				a.printLine("\nThis list takes effect once a majority of it has attested all pruned blocks:")
 				a.printTable(listArchiveNodeRows(list.NextNodes)...)
 			}
 			a.printArchiveNodeProblems(list)
@@ -50,7 +50,8 @@ func listArchiveNodeRows(nodes []apitypes.ArchiveNode) []row {
 func (a *app) printArchiveNodeProblems(list *apitypes.ArchiveNodeList) {
 	for _, node := range list.Nodes {
 		if node.SampleError != "" {
-			a.printLine("Archive node %d of %s does not serve what it attests: %s", node.Node, node.Member, node.SampleError)
+			a.printLine("Archive node %d of %s does not serve what it attests: %s",
+				node.Node, node.Member, node.SampleError)
 		}
 	}
 	if list.DominantDomain != "" {
@@ -75,7 +76,7 @@ func (a *app) newArchiveNodesProposalCommand() *cobra.Command {
 	o := a.newCreateProposalCommand(types.ProposalSetArchiveNodes, "--archive-node INDEX=DOMAIN",
 		"Replace the list of the nodes that keep every block")
 	proposal := &o.operation.Proposal
-	const usage = "`INDEX=DOMAIN`: a validator or observer with its failure domain, or several separated by commas (repeatable)"
+	const usage = "`INDEX=DOMAIN`: a node with its failure domain, or several separated by commas (repeatable)"
 	o.Flags().Func("archive-node", usage, func(text string) error {
 		for value := range strings.SplitSeq(text, ",") {
 			node, err := parseArchiveNode(value, parseNodeID)

@@ -9,14 +9,15 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// archiveDiskNote gives the growth that docs/operations.md derives.
-const archiveDiskNote = "An archive node keeps every block: about 50 GB per day at 4,000 transfers/s, on its disk or in an object store."
+// archiveDiskNote gives the growth that docs/archives.md states.
+const archiveDiskNote = "An archive node keeps every block: about 50 GB per day at 4,000 transfers/s, " +
+	"on its disk or in an object store."
 
 // parseArchiveNode parses the value of a flag, NODE=DOMAIN, with findNode.
 func parseArchiveNode(text string, findNode func(name string) (types.NodeID, error)) (types.ArchiveNode, error) {
 	name, domain, hasDomain := strings.Cut(text, "=")
 	if !hasDomain {
-		return types.ArchiveNode{}, fmt.Errorf("%.80q has no failure domain, expected for example %s=frankfurt", text, name)
+		return types.ArchiveNode{}, fmt.Errorf("%.80q has no failure domain, as in %s=frankfurt", text, name)
 	}
 	node, err := findNode(name)
 	return types.ArchiveNode{Node: node, FailureDomain: domain}, cmp.Or(err, types.ValidateFailureDomain(domain))
@@ -26,7 +27,8 @@ func parseArchiveNode(text string, findNode func(name string) (types.NodeID, err
 func setArchiveNodes(genesis *types.Genesis, values []string) error {
 	for _, value := range values {
 		node, err := parseArchiveNode(value, func(member string) (types.NodeID, error) {
-			index := slices.IndexFunc(genesis.Validators, func(v types.GenesisValidator) bool { return v.Member == member })
+			hasMember := func(v types.GenesisValidator) bool { return v.Member == member }
+			index := slices.IndexFunc(genesis.Validators, hasMember)
 			if index < 0 {
 				return 0, fmt.Errorf("no entry has a validator of member %.64q", member)
 			}
@@ -49,7 +51,8 @@ func (a *app) printGenesisArchiveNodes(genesis *types.Genesis) {
 	}
 	rows := []row{{}, {"ARCHIVE_NODE", "MEMBER", "FAILURE_DOMAIN"}}
 	for _, node := range genesis.ListArchiveNodes() {
-		rows = append(rows, row{node.Node, genesis.FindNodeMember(node.Node), cmp.Or(node.FailureDomain, "not named (default list)")})
+		domain := cmp.Or(node.FailureDomain, "not named (default list)")
+		rows = append(rows, row{node.Node, genesis.FindNodeMember(node.Node), domain})
 	}
 	a.printTable(rows...)
 	a.printLine(archiveDiskNote)

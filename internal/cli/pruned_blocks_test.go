@@ -30,7 +30,12 @@ func TestFetchedBlockMustMatchTheHomesHeader(t *testing.T) {
 		a.nodeURLs = []string{server.URL}
 		_, err := a.newBlockFetcher(network.Genesis)(t.Context(), &expected.Header)
 		if server.Close(); errors.Is(err, errBlockNotFetched) != (served != expected) {
-			t.Errorf("block %d with %d batches gives the error %v, expected one for any but the true block", served.Header.Height, len(served.Batches), err)
+			t.Errorf(
+				"block %d with %d batches gives the error %v, expected one for any but the true block",
+				served.Header.Height,
+				len(served.Batches),
+				err,
+			)
 		}
 	}
 }

@@ -46,12 +46,14 @@ func (a *ArchiveState) dropUnlistedArchiveRecords() {
 func (r *Registry) CanAttestArchive(id types.NodeID) bool {
 	_, isActing := r.FindActingNode(id)
 	record := r.FindArchiveRecord(id)
-	return isActing && r.MustKeepHistory(id) && (record == nil || r.Height >= record.Height+r.Rules().SignalIntervalBlocks)
+	isDue := record == nil || r.Height >= record.Height+r.Rules().SignalIntervalBlocks
+	return isActing && r.MustKeepHistory(id) && isDue
 }
 
 func (r *Registry) mayAttestArchive(member *Member, key types.PublicKey, operation *types.Operation) bool {
 	node, _ := r.FindActingNode(operation.Node)
-	return r.CanAttestArchive(operation.Node) && r.FindNodeMember(operation.Node) == member.Name && key == node.TransportKey
+	return r.CanAttestArchive(operation.Node) && r.FindNodeMember(operation.Node) == member.Name &&
+		key == node.TransportKey
 }
 
 // recordArchiveAttestation replaces the node's previous one, so a node that has lost blocks can retract them.
@@ -61,7 +63,8 @@ func (e *Execution) recordArchiveAttestation(operation *types.Operation) types.O
 		return types.OutcomeLimitExceeded
 	}
 	isReplaced := func(record ArchiveRecord) bool { return record.Node == operation.Node }
-	registry.archiveRecords = append(slices.DeleteFunc(slices.Clone(registry.archiveRecords), isReplaced), ArchiveRecord{
+	others := slices.DeleteFunc(slices.Clone(registry.archiveRecords), isReplaced)
+	registry.archiveRecords = append(others, ArchiveRecord{
 		ArchiveAttestation: operation.Archive, Node: operation.Node, Height: registry.Height, Slot: registry.Slot,
 		ExpirySlot: registry.Slot + uint64(e.rules.ArchiveAttestationLifetime/e.ledger.genesis.SlotDuration()),
 	})

@@ -93,8 +93,10 @@ func (r *Registry) renewDefaultArchiveNodes() {
 	if len(latest) == 0 || latest[0].FailureDomain != "" {
 		return
 	}
-	remaining := slices.DeleteFunc(slices.Clone(latest), func(node types.ArchiveNode) bool { return r.Set.Find(node.Node) == nil })
-	if r.NextArchiveNodes = types.CompleteArchiveNodes(remaining, r.Set, r.FindNodeMember); slices.Equal(r.NextArchiveNodes, r.ArchiveNodes) {
+	hasLeft := func(node types.ArchiveNode) bool { return r.Set.Find(node.Node) == nil }
+	remaining := slices.DeleteFunc(slices.Clone(latest), hasLeft)
+	r.NextArchiveNodes = types.CompleteArchiveNodes(remaining, r.Set, r.FindNodeMember)
+	if slices.Equal(r.NextArchiveNodes, r.ArchiveNodes) {
 		r.NextArchiveNodes = nil
 	}
 	r.dropUnlistedArchiveRecords()

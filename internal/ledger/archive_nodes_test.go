@@ -21,14 +21,28 @@ func newArchiveList(ids ...types.NodeID) (nodes []types.ArchiveNode) {
 // newArchiveFixture returns a chain at height 20 with 8 validators. Without ids, it has the default list of the first five.
 func newArchiveFixture(t *testing.T, ids ...types.NodeID) *fixture {
 	f := newFixture(t, testnet.Config{
-		Stakes: []uint64{100, 99, 98, 97, 96, 95, 94, 93}, Edit: func(g *types.Genesis) { g.ArchiveNodes = newArchiveList(ids...) },
+		Stakes: []uint64{
+			100,
+			99,
+			98,
+			97,
+			96,
+			95,
+			94,
+			93,
+		},
+		Edit: func(g *types.Genesis) { g.ArchiveNodes = newArchiveList(ids...) },
 	})
 	f.advanceTo(20)
 	return f
 }
 
 func (f *fixture) signAttestation(node types.NodeID, store byte, firstHeight, lastHeight uint64) []byte {
-	attestation := types.ArchiveAttestation{FirstHeight: firstHeight, LastHeight: lastHeight, Store: types.StoreID{1, store}}
+	attestation := types.ArchiveAttestation{
+		FirstHeight: firstHeight,
+		LastHeight:  lastHeight,
+		Store:       types.StoreID{1, store},
+	}
 	operation := types.NewArchiveAttestation(node, attestation, f.Tip.Header.Height)
 	return f.signAs(testnet.FormatMemberName(int(node)), f.TransportKeys[node], operation)
 }
@@ -162,7 +176,10 @@ func TestNewListOfAYoungChainStillWaitsForItsNodes(t *testing.T) {
 
 func TestProposedArchiveNodesMustExistAndBelongToDifferentMembers(t *testing.T) {
 	f := newArchiveFixture(t)
-	observer := types.Operation{Kind: types.OperationRegisterObserver, TransportKey: f.DeriveKey("observer", 0).PublicKey()}
+	observer := types.Operation{
+		Kind:         types.OperationRegisterObserver,
+		TransportKey: f.DeriveKey("observer", 0).PublicKey(),
+	}
 	f.assertOperation(0, observer, settled)
 	f.slashValidators(7)
 	for id, expected := range map[types.NodeID]types.Outcome{

@@ -44,7 +44,9 @@ type blockExchange struct {
 
 // serveBlocks answers a blockRequest from readBlock, and any other request from serveQuery. Both can
 // wait for the archive, so they have their own lane.
-func (e *blockExchange) serveBlocks(readBlock func(height uint64) (*types.Block, error), serveQuery func([]byte) []byte) {
+func (e *blockExchange) serveBlocks(
+	readBlock func(height uint64) (*types.Block, error), serveQuery func([]byte) []byte,
+) {
 	buildReply := func(encoded []byte) []byte {
 		var request blockRequest
 		if codec.Decode(encoded, &request) != nil {
@@ -58,7 +60,8 @@ func (e *blockExchange) serveBlocks(readBlock func(height uint64) (*types.Block,
 		sizeBytes := 0
 		e.resolver.RespondFromLane(resolver.Background, loop.LaneArchive, func(response codec.Value) {
 			if e.isMetered {
-				e.nextReadAt = e.ctx.Elapsed() + time.Duration(max(sizeBytes, minChargedBlockBytes))*time.Second/servedBlockBytesPerSecond
+				cost := time.Duration(max(sizeBytes, minChargedBlockBytes)) * time.Second / servedBlockBytesPerSecond
+				e.nextReadAt = e.ctx.Elapsed() + cost
 			}
 			respond(response)
 		}, func() codec.Value {

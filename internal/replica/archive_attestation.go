@@ -16,7 +16,8 @@ func (r *Replica) AttestArchive(getAttestation func() (types.ArchiveAttestation,
 	r.Chain.Subscribe(func(finalized *ledger.Finalized) {
 		registry := finalized.Result.Registry
 		self, isRegistered := r.Peers.Self()
-		if !isRegistered || registry.Height < nextHeight || !registry.CanAttestArchive(self) || !r.speaksForNode(registry) {
+		mayAttest := isRegistered && registry.CanAttestArchive(self) && r.speaksForNode(registry)
+		if !mayAttest || registry.Height < nextHeight {
 			return
 		}
 		attestation, canAttest := getAttestation()
@@ -39,5 +40,6 @@ func isAttestationDue(registry *ledger.Registry, self types.NodeID, attestation 
 		// A new list takes effect only once its nodes have attested, even if that is no block.
 		return attestation.FirstHeight <= attestation.LastHeight || len(registry.NextArchiveNodes) > 0
 	}
-	return record.ArchiveAttestation != attestation || registry.Slot-record.Slot >= (record.ExpirySlot-record.Slot)/renewalsPerLifetime
+	renewalSlot := record.Slot + (record.ExpirySlot-record.Slot)/renewalsPerLifetime
+	return record.ArchiveAttestation != attestation || registry.Slot >= renewalSlot
 }

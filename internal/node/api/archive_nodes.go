@@ -41,7 +41,9 @@ func (s *Server) describeArchiveNodes(status *history.Status, self *types.NodeID
 	return list
 }
 
-func (s *Server) describeArchiveNode(registry *ledger.Registry, listed types.ArchiveNode, status *history.Status) apitypes.ArchiveNode {
+func (s *Server) describeArchiveNode(
+	registry *ledger.Registry, listed types.ArchiveNode, status *history.Status,
+) apitypes.ArchiveNode {
 	node, isActing := registry.FindActingNode(listed.Node)
 	record := cmp.Or(registry.FindArchiveRecord(listed.Node), new(ledger.ArchiveRecord))
 	described := apitypes.ArchiveNode{
@@ -78,11 +80,15 @@ func (s metricSink) sendArchiveNodeGauges(status *apitypes.Status) {
 		behindCount += convertBool(node.State != apitypes.ArchiveNodeCurrent)
 		failingCount += convertBool(node.SampleError != "")
 	}
-	s.sendGauge("pruned_height", "Highest height whose transactions the node has deleted.", float64(status.PrunedHeight))
-	s.sendGauge("is_archive_node", "1 if the ledger requires this node to keep every block.", convertBool(list.IsOwnNodeListed))
+	s.sendGauge("pruned_height", "Highest height whose transactions the node has deleted.",
+		float64(status.PrunedHeight))
+	s.sendGauge("is_archive_node", "1 if the ledger requires this node to keep every block.",
+		convertBool(list.IsOwnNodeListed))
 	s.sendGauge("archive_nodes_behind", "Archive nodes that are late, incomplete or have exited.", behindCount)
-	s.sendGauge("archive_nodes_failing_samples", "Archive nodes that do not serve a block that they attest.", failingCount)
-	s.sendGauge("archive_domain_dominant", "1 if one failure domain has half of the archive nodes.", convertBool(list.DominantDomain != ""))
+	s.sendGauge("archive_nodes_failing_samples", "Archive nodes that do not serve a block that they attest.",
+		failingCount)
+	s.sendGauge("archive_domain_dominant", "1 if one failure domain has half of the archive nodes.",
+		convertBool(list.DominantDomain != ""))
 	s.sendGauge("unattested_blocks", "Latest blocks that too few archive nodes attest, so that no node deletes them.",
 		float64(status.Finalized.Height-min(list.AttestedHeight, status.Finalized.Height)))
 }

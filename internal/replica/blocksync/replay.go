@@ -183,7 +183,8 @@ func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
 	if r.stateSync.displacesReplay() {
 		maxCount = 1 // Replay continues slowly, so a false snapshot cannot stop it.
-		if resumeTime := r.progressTime + r.tuning.DisplacedReplayPause; len(r.ranges) == 0 && r.ctx.Elapsed() < resumeTime {
+		resumeTime := r.progressTime + r.tuning.DisplacedReplayPause
+		if len(r.ranges) == 0 && r.ctx.Elapsed() < resumeTime {
 			r.trigger.RunBy(resumeTime)
 			return nil
 		}

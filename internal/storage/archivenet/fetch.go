@@ -73,9 +73,11 @@ func (c *Client) FetchAgreed(ctx context.Context, query []byte) (agreed []byte, 
 	return agreed, err
 }
 
-func (c *Client) fetchContent(ctx context.Context, nodes []types.NodeID, query []byte, verify func([]byte) error) error {
-	failure := errors.New("there is no other archive node")
-	if c.callNodes(ctx, nodes, encodeRequest(requestContent, query), hedgeDelay, func(node types.NodeID, reply []byte) bool {
+func (c *Client) fetchContent(
+	ctx context.Context, nodes []types.NodeID, query []byte, verify func([]byte) error,
+) error {
+	request, failure := encodeRequest(requestContent, query), errors.New("there is no other archive node")
+	if c.callNodes(ctx, nodes, request, hedgeDelay, func(node types.NodeID, reply []byte) bool {
 		err := errNoReply
 		if len(reply) > 0 {
 			err = verify(reply)
@@ -93,7 +95,8 @@ func (c *Client) fetchContent(ctx context.Context, nodes []types.NodeID, query [
 // callNodes passes the replies to accept, until that returns true. It calls the next of nodes after delay,
 // or after a reply that is not accepted.
 func (c *Client) callNodes(
-	ctx context.Context, nodes []types.NodeID, request []byte, delay time.Duration, accept func(types.NodeID, []byte) bool,
+	ctx context.Context, nodes []types.NodeID, request []byte, delay time.Duration,
+	accept func(types.NodeID, []byte) bool,
 ) (isAccepted bool) {
 	type result struct {
 		node  types.NodeID

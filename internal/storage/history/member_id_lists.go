@@ -105,7 +105,8 @@ func (x *indexer) saveMemberIDList(member string, ids []memberID, heights interv
 	}
 	var records table.Memory
 	for index := range ids {
-		records.Insert([]table.Record{{Key: x.manifest.hasher.hashID(&ids[index].digest), Value: ids[index].position.pack()}})
+		key := x.manifest.hasher.hashID(&ids[index].digest)
+		records.Insert([]table.Record{{Key: key, Value: ids[index].position.pack()}})
 	}
 	return x.flushMemberIDs(member, &records, heights)
 }
@@ -128,7 +129,8 @@ func (x *indexer) saveMemberIDs(group interval.Range) error {
 			case err != nil:
 				return err
 			default:
-				if ids = appendMemberIDs(ids, block, member); height < gap.Last && len(ids) < x.options.limits.segmentItems {
+				ids = appendMemberIDs(ids, block, member)
+				if height < gap.Last && len(ids) < x.options.limits.segmentItems {
 					return yield()
 				}
 			}

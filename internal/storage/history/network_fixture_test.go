@@ -51,14 +51,20 @@ type archiveCluster struct {
 
 // newArchiveCluster gives the archive nodes buckets, if there are any.
 func newArchiveCluster(t *testing.T, buckets ...*faultyBucket) *archiveCluster {
-	c := &archiveCluster{t: t, Chain: testchain.New(testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{100}, clusterNodeCount)}))}
+	c := &archiveCluster{
+		t:     t,
+		Chain: testchain.New(testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{100}, clusterNodeCount)})),
+	}
 	for c.Tip.Header.Height < chainLength {
 		c.AppendBlock()
 	}
 	chain := generateChain(t, 5, chainLength)
 	for index := range clusterNodeCount {
 		n := &clusterNode{queryCounts: map[queryKind]int{}, prunedNode: &prunedNode{
-			t: t, disk: &sizedDisk{vfs.NewMem(), 1000}, store: &fakeStore{chain: chain}, openCount: uint64(1000 * index),
+			t:         t,
+			disk:      &sizedDisk{vfs.NewMem(), 1000},
+			store:     &fakeStore{chain: chain},
+			openCount: uint64(1000 * index),
 		}}
 		if index < len(buckets) {
 			n.bucket = buckets[index]
@@ -66,7 +72,10 @@ func newArchiveCluster(t *testing.T, buckets ...*faultyBucket) *archiveCluster {
 		key := c.TransportKeys[index].PublicKey()
 		n.editOptions = func(options *Options) {
 			options.NodeKey, options.Network = key, archivenet.NewClient(archivenet.Config{
-				GetRegistry: c.Ledger.Registry, TransportKey: key, GetSlot: c.NextSlot, Random: rand.New(rand.NewPCG(n.openCount, 1)),
+				GetRegistry:  c.Ledger.Registry,
+				TransportKey: key,
+				GetSlot:      c.NextSlot,
+				Random:       rand.New(rand.NewPCG(n.openCount, 1)),
 				CallNode: func(_ context.Context, id types.NodeID, request []byte) []byte {
 					n.queryCounts[queryKind(request[1])]++
 					return archivenet.NewServer(c.nodes[id].answerQuery).Serve(request)
@@ -101,7 +110,11 @@ func (n *clusterNode) setAvailableBytes(count uint64) { n.disk.(*sizedDisk).avai
 // eraseDisk leaves the node as after a snapshot sync, with the headers of the blocks that it prunes.
 func (n *clusterNode) eraseDisk() {
 	n.disk = &sizedDisk{vfs.NewMem(), 1000}
-	n.store = &fakeStore{chain: n.store.chain, tipHeight: n.store.tipHeight, missing: interval.New(1, n.store.tipHeight)}
+	n.store = &fakeStore{
+		chain:     n.store.chain,
+		tipHeight: n.store.tipHeight,
+		missing:   interval.New(1, n.store.tipHeight),
+	}
 	n.reopenIndex()
 }
 
@@ -115,7 +128,10 @@ func (c *archiveCluster) runRound() (hasAttested bool) {
 		n.runUntilIdle()
 		id, registry := types.NodeID(index), c.Ledger.Registry()
 		attestation, canAttest := n.GetAttestation()
-		if record := registry.FindArchiveRecord(id); canAttest && registry.MustKeepHistory(id) && (record == nil || record.ArchiveAttestation != attestation) {
+		if record := registry.FindArchiveRecord(
+			id,
+		); canAttest && registry.MustKeepHistory(id) &&
+			(record == nil || record.ArchiveAttestation != attestation) {
 			batches = append(batches, c.SignTransaction(c.TransportKeys[index], types.Transaction{
 				Member: testnet.FormatMemberName(index), Expiry: c.ComputeExpiry(c.NextSlot()),
 				Operation: types.NewArchiveAttestation(id, attestation, registry.Height),
@@ -147,7 +163,10 @@ func (c *archiveCluster) advanceTo(height uint64) {
 func (c *archiveCluster) proposeArchiveNodes(ids ...types.NodeID) {
 	proposal := types.Proposal{Kind: types.ProposalSetArchiveNodes}
 	for _, id := range ids {
-		proposal.ArchiveNodes = append(proposal.ArchiveNodes, types.ArchiveNode{Node: id, FailureDomain: fmt.Sprint("site-", id)})
+		proposal.ArchiveNodes = append(
+			proposal.ArchiveNodes,
+			types.ArchiveNode{Node: id, FailureDomain: fmt.Sprint("site-", id)},
+		)
 	}
 	c.proposalCount++
 	c.AppendBlock(c.SignProposal(c.NextSlot(), c.proposalCount, proposal, 0, 1, 2, 3, 4, 5)...)

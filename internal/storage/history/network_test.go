@@ -48,13 +48,23 @@ func (n *clusterNode) checkBlockReads() {
 	for _, finalized := range n.store.chain {
 		header := &finalized.Block.Header
 		checkReceipts(n.t, n.Index, finalized)
-		if block, err := n.ReadBlock(header.Height); err != nil || !slices.Equal(codec.Encode(block), codec.Encode(finalized.Block)) {
+		if block, err := n.ReadBlock(
+			header.Height,
+		); err != nil ||
+			!slices.Equal(codec.Encode(block), codec.Encode(finalized.Block)) {
 			n.t.Fatalf("block %d differs, or has the error %v", header.Height, err)
 		}
 		for _, entryIndexes := range [][]uint32{nil, {finalized.Block.Results.GetEntryIndex(0)}} {
 			excerpt, err := n.ReadExcerpt(header.Height, entryIndexes, types.MaxBatchBytes)
-			if err != nil || excerpt.CheckParts(header) != nil || len(excerpt.Batches) != min(len(entryIndexes), int(header.OutcomeCount)) {
-				n.t.Fatalf("excerpt of block %d is %+v with error %v, expected a batch for each of %v", header.Height, excerpt, err, entryIndexes)
+			if err != nil || excerpt.CheckParts(header) != nil ||
+				len(excerpt.Batches) != min(len(entryIndexes), int(header.OutcomeCount)) {
+				n.t.Fatalf(
+					"excerpt of block %d is %+v with error %v, expected a batch for each of %v",
+					header.Height,
+					excerpt,
+					err,
+					entryIndexes,
+				)
 			}
 		}
 	}
@@ -82,8 +92,13 @@ func TestPrunedHistoryIsReadWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
 	c.advanceTo(chainLength)
 	c.requirePrunedHeights(0, 0, 0, 0, 0, pruned, pruned, pruned)
 	n := c.nodes[ordinaryIndex]
-	if coverage := n.Coverage(); coverage.HasLocalIDs([]byte("bolt")) || len(n.manifest.runs[familyIDLists]) > 0 || !n.GetStatus().IsComplete {
-		t.Errorf("coverage is %+v and the status %+v, expected a complete history without the old IDs of others", coverage, n.GetStatus())
+	if coverage := n.Coverage(); coverage.HasLocalIDs([]byte("bolt")) || len(n.manifest.runs[familyIDLists]) > 0 ||
+		!n.GetStatus().IsComplete {
+		t.Errorf(
+			"coverage is %+v and the status %+v, expected a complete history without the old IDs of others",
+			coverage,
+			n.GetStatus(),
+		)
 	}
 	for _, areDown := range []bool{false, true} {
 		for _, faulty := range c.nodes[:2] {
@@ -190,7 +205,11 @@ func TestErasedNodeGetsItsIDsWithoutAnyBlock(t *testing.T) {
 	n.runUntilIdle()
 	n.requirePrunedHeight(pruned)
 	if !new(n.Coverage()).HasLocalIDs([]byte("acme")) || n.queryCounts[queryBlock]+n.store.blockReadCount > 0 {
-		t.Fatalf("coverage is %+v after the queries %v, expected all IDs of acme and no read of a block", n.Coverage(), n.queryCounts)
+		t.Fatalf(
+			"coverage is %+v after the queries %v, expected all IDs of acme and no read of a block",
+			n.Coverage(),
+			n.queryCounts,
+		)
 	}
 	n.store.missing = interval.Range{}
 	n.runUntilIdle()
@@ -199,7 +218,9 @@ func TestErasedNodeGetsItsIDsWithoutAnyBlock(t *testing.T) {
 
 func (c *archiveCluster) requireAttested(node types.NodeID, firstHeight, lastHeight uint64) {
 	c.t.Helper()
-	if record := c.Ledger.Registry().FindArchiveRecord(node); record.FirstHeight != firstHeight || record.LastHeight != lastHeight {
+	if record := c.Ledger.Registry().
+		FindArchiveRecord(node); record.FirstHeight != firstHeight ||
+		record.LastHeight != lastHeight {
 		c.t.Fatalf("node %d attests %+v, expected the heights %d to %d", node, record, firstHeight, lastHeight)
 	}
 }
@@ -329,8 +350,14 @@ func TestSamplesFindAnArchiveNodeThatServesNoAttestedBlock(t *testing.T) {
 }
 
 func TestPagesCarryEveryFieldOfAnEntryAndASummary(t *testing.T) {
-	if entryCount, summaryCount := reflect.TypeFor[types.Entry]().NumField(), reflect.TypeFor[Summary]().NumField(); entryCount != 12 || summaryCount != 11 {
-		t.Errorf("Entry has %d fields and Summary %d, expected the 12 and 11 that their queries encode", entryCount, summaryCount)
+	if entryCount, summaryCount := reflect.TypeFor[types.Entry]().NumField(),
+		reflect.TypeFor[Summary]().NumField(); entryCount != 12 ||
+		summaryCount != 11 {
+		t.Errorf(
+			"Entry has %d fields and Summary %d, expected the 12 and 11 that their queries encode",
+			entryCount,
+			summaryCount,
+		)
 	}
 }
 

@@ -2,8 +2,6 @@ package history
 
 import (
 	"slices"
-
-	"marlowe.example/marrow/internal/base/interval"
 )
 
 // A disk is full once less than its reserve is free: 1/reserveDivisor of it, up to maxReserveBytes.
@@ -78,7 +76,8 @@ func (x *Index) unpruneLastGroup() (hasProgress bool, _ error) {
 	// One group at a time shows how much the disk holds.
 	missing, _ := x.source.ListMissing()
 	header, err := x.source.ReadHeader(prunedHeight)
-	if err != nil || slices.ContainsFunc(missing, interval.New(prunedHeight+1, prunedHeight+x.source.GroupSize()).Overlaps) {
+	next := alignHeights(prunedHeight+1, x.source.GroupSize())
+	if err != nil || slices.ContainsFunc(missing, next.Overlaps) {
 		return false, nil
 	}
 	if _, err = x.ReadBlock(prunedHeight); err != nil && x.fetchBody(header) != nil {

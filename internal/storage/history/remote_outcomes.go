@@ -236,7 +236,8 @@ func (f *outcomeFetcher) fetchItem(position Position) (types.BlockItem, error) {
 func (f *outcomeFetcher) fetchFirstOutcome(position Position) (Outcome, error) {
 	outcome, err := f.fetchOutcome(position)
 	if err == nil && !outcome.Code.IsFirstUse() {
-		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
+		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w",
+			position.Height, position.Index, ErrNotFound)
 	}
 	return outcome, err
 }

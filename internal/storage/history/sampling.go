@@ -91,6 +91,8 @@ func (s *sampler) listFailures() map[types.NodeID]SampleFailure {
 	s.failuresMutex.Lock()
 	defer s.failuresMutex.Unlock()
 	failures := maps.Clone(s.failures)
-	maps.DeleteFunc(failures, func(_ types.NodeID, failure SampleFailure) bool { return failure.count < minReportedFailures })
+	maps.DeleteFunc(failures, func(_ types.NodeID, failure SampleFailure) bool {
+		return failure.count < minReportedFailures
+	})
 	return failures
 }

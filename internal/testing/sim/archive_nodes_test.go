@@ -34,7 +34,11 @@ func startArchiveScript(t *testing.T, byzantine ...types.NodeID) *archiveScript 
 
 func (s *archiveScript) payInvoice(member int, id string, h *Host) *request {
 	invoice := parseRequest(s.SignTransfer(member, (member+1)%len(s.Hosts), id, 1, s.Registry().Slot))
-	s.WaitWithin(16*Slot, fmt.Sprintf("outcome of %s of member %d through %v", id, member, h), func() bool { return h.submitRequest(invoice) })
+	s.WaitWithin(
+		16*Slot,
+		fmt.Sprintf("outcome of %s of member %d through %v", id, member, h),
+		func() bool { return h.submitRequest(invoice) },
+	)
 	return invoice
 }
 
@@ -52,7 +56,13 @@ func (s *archiveScript) checkHistory(h *Host) {
 			}
 		}
 		if expected := s.history.outcomeHeights[paid.id]; len(heights) != 1 || heights[0] != expected {
-			s.t.Fatalf("%v has entries of the invoice of member %d at the heights %v, expected %d", h, member, heights, expected)
+			s.t.Fatalf(
+				"%v has entries of the invoice of member %d at the heights %v, expected %d",
+				h,
+				member,
+				heights,
+				expected,
+			)
 		}
 	}
 	s.payInvoice(int(h.Node), fmt.Sprint("new-", s.Height()), h)
@@ -82,8 +92,13 @@ func TestErasedNodePaysNothingTwiceWhileTwoArchiveNodesAreLostOrLie(t *testing.T
 			s.Hosts[0].Kill()
 			s.Hosts[1].Kill()
 		}
-		if coverage := erased.process.index.Coverage(); coverage.MissingIDHeight < s.paidHeight || coverage.Member != "member-6" {
-			t.Fatalf("the erased node has coverage %+v, expected only its member's IDs through height %d", coverage, s.paidHeight)
+		if coverage := erased.process.index.Coverage(); coverage.MissingIDHeight < s.paidHeight ||
+			coverage.Member != "member-6" {
+			t.Fatalf(
+				"the erased node has coverage %+v, expected only its member's IDs through height %d",
+				coverage,
+				s.paidHeight,
+			)
 		}
 		s.checkHistory(erased)
 	}
@@ -128,8 +143,14 @@ func TestOnlyOneInstanceOfAFailoverPairAttests(t *testing.T) {
 	s.RunFor(10 * Slot)
 	for range 30 {
 		s.RunFor(Slot)
-		if active, _ := s.Hosts[0].process.index.GetAttestation(); s.Registry().FindArchiveRecord(0).Store != active.Store {
-			t.Fatalf("the ledger has %+v, expected the store %v of the active instance", s.Registry().FindArchiveRecord(0), active.Store)
+		if active, _ := s.Hosts[0].process.index.GetAttestation(); s.Registry().
+			FindArchiveRecord(0).
+			Store != active.Store {
+			t.Fatalf(
+				"the ledger has %+v, expected the store %v of the active instance",
+				s.Registry().FindArchiveRecord(0),
+				active.Store,
+			)
 		}
 	}
 }

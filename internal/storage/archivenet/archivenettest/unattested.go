@@ -13,7 +13,7 @@ import (
 
 var errNoArchiveNode = errors.New("there is no archive node")
 
-// Unattested lets a node prune what no archive node has. That leaves the files of an earlier release: a list of all IDs.
+// Unattested lets a node prune what no archive node has. That leaves the files of an earlier release.
 type Unattested struct{}
 
 // GetRole implements history.Network.

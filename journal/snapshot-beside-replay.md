@@ -1,0 +1,22 @@
+# A restore chose a snapshot, and then replayed
+
+**Problem.** Six of seven validators were restored from backups that lacked 2.9 million transfers. The next block took 21 to 27 s, and the promise is 16 s.
+
+**Wrong guess.** The choice between replay and snapshot seemed to be at fault, because a node probed only for a gap of over 32 blocks. The logs showed that every node
+started the 46 MB snapshot within a second, and never finished it. Replay passed it first, at one block per second.
+
+**Causes.** The only source read and checked a whole 1 MiB chunk for each 64 KiB part, on a lane that may work for a third of the time. And the replay that continues
+beside a download, so that a false snapshot cannot stop a node, had one piece in flight without any pause. With a short round trip, that is nearly full speed.
+
+| Seven nodes on three crowded cores | Seconds to the next block |
+| --- | --- |
+| Before | 33.6 |
+| A pause of 4 slots between replayed ranges, alone | 33.8 |
+| A cache of 32 chunks at the source, alone | 15.9 |
+| Both | 9.5, 7.1 |
+
+These are single runs. The pause alone gains nothing, since the source is then the limit and replay no longer helps. The probe now also starts for a short gap
+whose blocks are large, which this case did not need.
+
+**Not built.** Nodes could pass on the parts of a snapshot that they are still downloading. One source would then send it once, and not once per node. That matters
+when hundreds of nodes are restored beside a few intact ones. Today a node becomes a source only after it has installed the snapshot.
