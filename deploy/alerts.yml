@@ -209,7 +209,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Payments wait for validators that lack the IDs of old blocks. The status names them.
+          summary: Payments wait for nodes that have the IDs of old blocks. The status says whose.
           runbook: Missing IDs
 
       - alert: MarrowIDsMissing
