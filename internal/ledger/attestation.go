@@ -120,7 +120,7 @@ func (l *BundleList) codeAttestation(c *codec.Coder, attestation *Attestation) {
 	c.Fixed(attestation.Signature[:])
 }
 
-// ConcatenateBundles returns the Bundles of the concatenation of parts, which are well-formed, or nil if no part has any.
+// ConcatenateBundles returns the Bundles of the concatenation of well-formed parts, or nil if no part has any.
 func ConcatenateBundles(parts []*Batch) (bundles []Bundle) {
 	if !slices.ContainsFunc(parts, func(part *Batch) bool { return len(part.Bundles) > 0 }) {
 		return nil

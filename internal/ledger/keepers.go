@@ -43,7 +43,16 @@ func (r *Registry) ListMemberNodes(name string) []types.NodeID {
 	if member == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Concat(member.validators, member.observers), func(id types.NodeID) bool {
+	return r.deleteExitedNodes(slices.Concat(member.validators, member.observers))
+}
+
+// ListActingArchiveNodes returns the archive nodes whose attestations count for their majority.
+func (r *Registry) ListActingArchiveNodes() []types.NodeID {
+	return r.deleteExitedNodes(r.ListArchiveNodeIDs())
+}
+
+func (r *Registry) deleteExitedNodes(ids []types.NodeID) []types.NodeID {
+	return slices.DeleteFunc(ids, func(id types.NodeID) bool {
 		_, isActing := r.FindActingNode(id)
 		return !isActing
 	})
@@ -76,7 +85,8 @@ func (m *attestedMembers) evaluateBundle(registry *Registry, bundle *Bundle) {
 			continue
 		}
 		m.names = append(m.names, registry.FindNodeMember(node))
-		if attestation.Scope == ScopeAllMembers && registry.IsArchiveNode(node) && !slices.Contains(archiveNodes, node) {
+		countsAsArchive := attestation.Scope == ScopeAllMembers && registry.IsArchiveNode(node)
+		if countsAsArchive && !slices.Contains(archiveNodes, node) {
 			archiveNodes = append(archiveNodes, node)
 		}
 	}

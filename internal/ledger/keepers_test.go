@@ -37,8 +37,16 @@ func (f *fixture) attestAtTip(transactions []byte, scope ledger.Scope, indexes .
 	return f.attestWithKeys(f.Tip.Header.Hash(), transactions, scope, keys...)
 }
 
-func (f *fixture) attestWithKeys(blockHash types.Hash, transactions []byte, scope ledger.Scope, keys ...*types.PrivateKey) *ledger.Batch {
-	return &ledger.Batch{Bytes: transactions, Bundles: []ledger.Bundle{testbundle.Sign(f.GenesisHash, blockHash, transactions, scope, keys...)}}
+func (f *fixture) attestWithKeys(
+	blockHash types.Hash,
+	transactions []byte,
+	scope ledger.Scope,
+	keys ...*types.PrivateKey,
+) *ledger.Batch {
+	return &ledger.Batch{
+		Bytes:   transactions,
+		Bundles: []ledger.Bundle{testbundle.Sign(f.GenesisHash, blockHash, transactions, scope, keys...)},
+	}
 }
 
 // filterAt returns what a valid block in slot takes of batch.
@@ -59,12 +67,18 @@ func (f *fixture) assertIncluded(name string, batch *ledger.Batch, expected bool
 // isAttestable reports whether a correct keeper attests transaction at the block at height.
 func (f *fixture) isAttestable(height uint64, transaction []byte) bool {
 	raw, _, err := types.ParseRawTransaction(transaction)
-	usedHeights, _, _ := testchain.IDIndex{Chain: f.Chain}.FindKeptIDs("", ledger.AppendIDs(nil, new(testnet.Must(raw, err))))
+	usedHeights, _, _ := testchain.IDIndex{
+		Chain: f.Chain,
+	}.FindKeptIDs(
+		"",
+		ledger.AppendIDs(nil, new(testnet.Must(raw, err))),
+	)
 	return slices.Min(usedHeights) > ledger.ComputeAttestedHeight(rules, height)
 }
 
 func (f *fixture) isAttestedAndIncluded(slot uint64, transaction []byte) bool {
-	return f.isAttestable(f.Tip.Header.Height, transaction) && len(f.filterAt(slot, f.NewAttestedBatch(transaction))) > 0
+	return f.isAttestable(f.Tip.Header.Height, transaction) &&
+		len(f.filterAt(slot, f.NewAttestedBatch(transaction))) > 0
 }
 
 func TestTransactionNeedsAnOwnNodeOrAMajorityOfTheArchiveNodes(t *testing.T) {
@@ -75,8 +89,16 @@ func TestTransactionNeedsAnOwnNodeOrAMajorityOfTheArchiveNodes(t *testing.T) {
 	f.assertIncluded("no attestation", f.attestAtTip(payment, own), false)
 	f.assertIncluded("the member's node", f.attestAtTip(payment, own, 5), true)
 	f.assertIncluded("another member's node", f.attestAtTip(payment, all, 6), false)
-	f.assertIncluded("the member's owner key", f.attestWithKeys(f.Tip.Header.Hash(), payment, all, f.MemberKeys[5], f.MemberKeys[4]), false)
-	f.assertIncluded("an unknown key", f.attestWithKeys(f.Tip.Header.Hash(), f.signPayment(0), all, f.DeriveKey("unknown", 0)), false)
+	f.assertIncluded(
+		"the member's owner key",
+		f.attestWithKeys(f.Tip.Header.Hash(), payment, all, f.MemberKeys[5], f.MemberKeys[4]),
+		false,
+	)
+	f.assertIncluded(
+		"an unknown key",
+		f.attestWithKeys(f.Tip.Header.Hash(), f.signPayment(0), all, f.DeriveKey("unknown", 0)),
+		false,
+	)
 	f.assertIncluded("three archive nodes", f.attestAtTip(payment, all, 0, 2, 4), true)
 	f.assertIncluded("two archive nodes and another node", f.attestAtTip(payment, all, 0, 2, 6), false)
 	f.assertIncluded("one archive node twice", f.attestAtTip(payment, all, 0, 2, 2), false)
@@ -88,14 +110,26 @@ func TestTransactionNeedsAnOwnNodeOrAMajorityOfTheArchiveNodes(t *testing.T) {
 func TestOperationOfATransportKeyNeedsNoKeeper(t *testing.T) {
 	f := newKeeperFixture(t)
 	signal := types.NewVersionSignal(5, types.MaxProtocolVersion()+1, 0)
-	f.assertIncluded("a version signal", &ledger.Batch{Bytes: f.signAs(testnet.FormatMemberName(5), f.TransportKeys[5], signal)}, true)
+	f.assertIncluded(
+		"a version signal",
+		&ledger.Batch{Bytes: f.signAs(testnet.FormatMemberName(5), f.TransportKeys[5], signal)},
+		true,
+	)
 }
 
 func TestNodeThatHasLeftAttestsNothing(t *testing.T) {
 	f := newKeeperFixture(t)
 	observerKey, newKey := f.DeriveKey("observer", 0), f.DeriveKey("transport", 100)
 	addresses := []string{"127.0.0.1:1"}
-	f.assertOperation(7, types.Operation{Kind: types.OperationRegisterObserver, TransportKey: observerKey.PublicKey(), Addresses: addresses}, settled)
+	f.assertOperation(
+		7,
+		types.Operation{
+			Kind:         types.OperationRegisterObserver,
+			TransportKey: observerKey.PublicKey(),
+			Addresses:    addresses,
+		},
+		settled,
+	)
 	attestBy := func(memberIndex int, key *types.PrivateKey) *ledger.Batch {
 		return f.attestWithKeys(f.Tip.Header.Hash(), f.signPayment(memberIndex), ledger.ScopeOwnMember, key)
 	}
@@ -103,7 +137,11 @@ func TestNodeThatHasLeftAttestsNothing(t *testing.T) {
 	f.assertOperation(7, types.Operation{Kind: types.OperationRemoveObserver, Node: types.FirstObserverID}, settled)
 	f.assertIncluded("a removed observer", attestBy(7, observerKey), false)
 
-	f.assertOperation(5, types.Operation{Kind: types.OperationReplaceTransportKey, Node: 5, TransportKey: newKey.PublicKey()}, settled)
+	f.assertOperation(
+		5,
+		types.Operation{Kind: types.OperationReplaceTransportKey, Node: 5, TransportKey: newKey.PublicKey()},
+		settled,
+	)
 	f.assertIncluded("a replaced key", attestBy(5, f.TransportKeys[5]), false)
 	f.assertIncluded("its replacement", attestBy(5, newKey), true)
 
@@ -202,20 +240,44 @@ func TestNoAttestedTransactionGivesAnIDASecondOutcome(t *testing.T) {
 			height, slot := f.Tip.Header.Height+1, f.NextSlot()+random.Uint64N(1+200*seed)
 			// Each block has a new ID, and tries that of a block near the edge of the window.
 			id := fmt.Sprint("new-", height-min(height, rules.MinIDRetentionBlocks-2+random.Uint64N(5)))
-			repeat := f.SignTransfers(5, slot, types.Transfer{ID: id, From: testnet.NewAccount(5, 0), To: treasury, Amount: 1})
+			repeat := f.SignTransfers(
+				5,
+				slot,
+				types.Transfer{ID: id, From: testnet.NewAccount(5, 0), To: treasury, Amount: 1},
+			)
 			attested := f.Blocks[height-1-(rules.AttestationLifetimeBlocks-1+random.Uint64N(3))]
 			transactions := f.SignTransfer(5, 0, fmt.Sprint("new-", height), 1, slot)
 			if !f.isAttestable(attested.Block.Header.Height, repeat) {
 				refusedCount++
 			} else {
 				// The new ID keeps FilterBatch from skipping a duplicate.
-				second := types.Transfer{ID: fmt.Sprint("second-", height), From: testnet.NewAccount(5, 0), To: treasury, Amount: 1}
-				repeat = f.SignTransfers(5, slot, types.Transfer{ID: id, From: second.From, To: treasury, Amount: 1}, second)
-				transactions = append(transactions, f.filterAt(slot, f.attestWithKeys(attested.Hash, repeat, ledger.ScopeOwnMember, f.TransportKeys[5]))...)
+				second := types.Transfer{
+					ID:     fmt.Sprint("second-", height),
+					From:   testnet.NewAccount(5, 0),
+					To:     treasury,
+					Amount: 1,
+				}
+				repeat = f.SignTransfers(
+					5,
+					slot,
+					types.Transfer{ID: id, From: second.From, To: treasury, Amount: 1},
+					second,
+				)
+				transactions = append(
+					transactions,
+					f.filterAt(
+						slot,
+						f.attestWithKeys(attested.Hash, repeat, ledger.ScopeOwnMember, f.TransportKeys[5]),
+					)...)
 			}
 			for item := range f.AppendBlockAt(slot, nil, transactions).Block.Items() {
 				firstHeight, isUsed := firstHeights[string(item.ID)]
-				assertEqual(t, fmt.Sprintf("duplicate of %s at height %d", item.ID, height), item.Outcome == duplicate, isUsed)
+				assertEqual(
+					t,
+					fmt.Sprintf("duplicate of %s at height %d", item.ID, height),
+					item.Outcome == duplicate,
+					isUsed,
+				)
 				if !isUsed {
 					firstHeights[string(item.ID)] = height
 				} else if height-firstHeight == rules.MinIDRetentionBlocks {
@@ -224,7 +286,12 @@ func TestNoAttestedTransactionGivesAnIDASecondOutcome(t *testing.T) {
 			}
 		}
 		if refusedCount == 0 || boundaryCount == 0 {
-			t.Errorf("seed %d has %d refusals and %d duplicates of the oldest remembered block", seed, refusedCount, boundaryCount)
+			t.Errorf(
+				"seed %d has %d refusals and %d duplicates of the oldest remembered block",
+				seed,
+				refusedCount,
+				boundaryCount,
+			)
 		}
 	}
 }

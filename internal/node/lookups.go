@@ -63,9 +63,11 @@ func (n *node) fetchLookup(request ingress.PeerRequest, done func(reply []byte))
 
 func serveLookups(r *resolver.Resolver, selectShard func(types.NodeID) int, serveLookup func(request []byte) []byte) {
 	resolver.Serve(r, resolver.Service[resolver.Encoded]{
-		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: maxLookupsPerPeer, SelectShard: selectShard,
+		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: maxLookupsPerPeer,
+		SelectShard: selectShard,
 		Handle: func(peer wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
-			r.RespondFromLane(resolver.Live, loop.LaneLookup+loop.Lane(selectShard(peer.Node)), respond, func() codec.Value {
+			lane := loop.LaneLookup + loop.Lane(selectShard(peer.Node))
+			r.RespondFromLane(resolver.Live, lane, respond, func() codec.Value {
 				return new(resolver.Encoded(serveLookup(*request)))
 			})
 		},

@@ -120,7 +120,8 @@ func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
 
 func (s *Server) describeWaitForIDs(status *apitypes.Status) string {
 	if member := status.MemberWithoutKeeper; member != "" {
-		return fmt.Sprintf("payments of %s wait, because neither one of its nodes nor a majority of the archive nodes attests their IDs", member)
+		return "payments of " + member + " wait, because neither one of its nodes " +
+			"nor a majority of the archive nodes attests their IDs"
 	}
 	indexes := status.IndexesWithoutIDs
 	if len(indexes) == 0 {

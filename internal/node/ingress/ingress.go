@@ -53,7 +53,9 @@ type History interface {
 	ReadIDPage(request history.IDPageRequest) ([]byte, error)
 	ImportIDPage(fetchPage func(history.IDPageRequest) ([]byte, error)) (hasProgress bool, err error)
 	FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
-	FindMemberOutcomes(ctx context.Context, member string, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
+	FindMemberOutcomes(
+		ctx context.Context, member string, ids []types.IDDigest,
+	) ([]history.Position, history.Coverage, error)
 	MatchArchivedIDs(ids []types.IDDigest) (indexes []int)
 	FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error)
 	ReadOutcomes(ctx context.Context, positions []history.Position) ([]history.Outcome, error)

@@ -13,14 +13,12 @@ var errNoKeeper = errors.New("neither a majority of the archive nodes nor a node
 
 // searchKeepers sets isUnknown for each of ids that no keeper answers. The archive nodes come first,
 // because a payee's lookup should not depend on the payer's node.
-func (in *Ingress) searchKeepers(ctx context.Context, registry *ledger.Registry, ids []*remoteID, lastHeight uint64) error {
+func (in *Ingress) searchKeepers(
+	ctx context.Context, registry *ledger.Registry, ids []*remoteID, lastHeight uint64,
+) error {
 	search := peerSearch{ingress: in, lastHeight: lastHeight, receipts: map[string]*types.Receipt{}}
-	archiveNodes := slices.DeleteFunc(registry.ListArchiveNodeIDs(), func(node types.NodeID) bool {
-		_, isActing := registry.FindActingNode(node)
-		return !isActing
-	})
 	search.requiredStake = uint64(registry.GetArchiveMajority())
-	if err := search.askNodes(ctx, archiveNodes, ids); err != nil {
+	if err := search.askNodes(ctx, registry.ListActingArchiveNodes(), ids); err != nil {
 		return err
 	}
 	var members []string

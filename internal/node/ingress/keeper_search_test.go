@@ -25,7 +25,12 @@ func TestIDsNeedAMajorityOfTheArchiveNodesOrTheMembersNode(t *testing.T) {
 	})
 	answering.Store(&[]types.NodeID{1, 2, 3})
 	_, err := f.node.Client.Submit(t.Context(), f.signTransfer("new", 1))
-	apitest.AssertEqual(t, "code with two archive nodes and a slashed one", client.GetCode(err), client.CodeHistoryIncomplete)
+	apitest.AssertEqual(
+		t,
+		"code with two archive nodes and a slashed one",
+		client.GetCode(err),
+		client.CodeHistoryIncomplete,
+	)
 	for _, nodes := range [][]types.NodeID{{1, 2, 4}, {0}} {
 		answering.Store(&nodes)
 		f.assertSubmit("settled | pending", f.signTransfer("old-0", 1), f.signTransfer("new", 1))
@@ -35,14 +40,18 @@ func TestIDsNeedAMajorityOfTheArchiveNodesOrTheMembersNode(t *testing.T) {
 func TestTwoLyingArchiveNodesChangeNoAnswer(t *testing.T) {
 	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
 	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
-		peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{9, 9, 9, 9, 9}}), t: t}).addNode(apitest.Options{})
-		f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(node types.NodeID, request []byte) []byte {
-			reply := peer.serveLookup(node, request)
-			if node < 2 && reply != nil {
-				return append(reply[:4], falseAnswer...)
-			}
-			return reply
-		}})
+		peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{9, 9, 9, 9, 9}}), t: t}).addNode(
+			apitest.Options{},
+		)
+		f := peer.addNode(
+			apitest.Options{WrapHistory: wrapIncomplete, CallPeer: func(node types.NodeID, request []byte) []byte {
+				reply := peer.serveLookup(node, request)
+				if node < 2 && reply != nil {
+					return append(reply[:4], falseAnswer...)
+				}
+				return reply
+			}},
+		)
 		f.FinalizeBlock(f.signTransfer("old", 1))
 		f.exceedIDRetention()
 		f.assertSubmit("settled", f.signTransfer("old", 1))
@@ -56,23 +65,38 @@ type memberHistory struct {
 	member string
 }
 
-func (h memberHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h memberHistory) FindOutcomes(
+	ctx context.Context,
+	ids []types.IDDigest,
+) ([]history.Position, history.Coverage, error) {
 	positions, coverage, err := h.History.FindOutcomes(ctx, ids)
 	coverage.MissingIDHeight, coverage.Member, coverage.IsRestArchived = firstIndexedHeight-1, h.member, false
 	return positions, coverage, err
 }
 
-func (h memberHistory) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h memberHistory) FindOutcomesWithArchive(
+	ctx context.Context,
+	ids []types.IDDigest,
+) ([]history.Position, history.Coverage, error) {
 	return h.FindOutcomes(ctx, ids)
 }
 
 // Every peer has only the payer's IDs, so member 1's own node cannot answer for it.
 func TestMemberWithoutAKeeperFailsNoOtherTransactionOfTheRequest(t *testing.T) {
-	peer := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return memberHistory{complete, payer} }})
+	peer := newFixture(
+		t,
+		apitest.Options{
+			WrapHistory: func(complete ingress.History) ingress.History { return memberHistory{complete, payer} },
+		},
+	)
 	f := peer.addNode(apitest.Options{WrapHistory: wrapIncomplete, CallPeer: peer.serveLookup})
 	f.FinalizeBlock(f.signTransfer("old", 1))
 	f.exceedIDRetention()
-	transactions := [][]byte{f.signTransfer("old", 1), f.SignTransfer(1, 0, "new", 1, f.Genesis.LastEndedSlot(f.Now())), f.signTransfer("new", 1)}
+	transactions := [][]byte{
+		f.signTransfer("old", 1),
+		f.SignTransfer(1, 0, "new", 1, f.Genesis.LastEndedSlot(f.Now())),
+		f.signTransfer("new", 1),
+	}
 	results := testnet.Must(f.node.Ingress.Submit(t.Context(), transactions, 0)).Results
 	apitest.AssertResults(t, results, "settled | !history_incomplete | pending")
 }

@@ -114,9 +114,12 @@ func (in *Ingress) searchPeers(ctx context.Context, ids []*remoteID, lastHeight 
 
 // searchValidators needs a third of the stake, which includes an honest validator. It asks the largest first, and
 // twice the missing stake after each failure. Delete it together with ledger/version4_ids.go.
-func (in *Ingress) searchValidators(ctx context.Context, set *types.ValidatorSet, ids []*remoteID, lastHeight uint64) error {
+func (in *Ingress) searchValidators(
+	ctx context.Context, set *types.ValidatorSet, ids []*remoteID, lastHeight uint64,
+) error {
 	search := peerSearch{
-		ingress: in, lastHeight: lastHeight, requiredStake: computeTrustedStake(set), receipts: map[string]*types.Receipt{},
+		ingress: in, lastHeight: lastHeight, requiredStake: computeTrustedStake(set),
+		receipts: map[string]*types.Receipt{},
 	}
 	candidates, undecided := peers.SortByStake(set), slices.Clone(ids)
 	for attempt := 0; len(undecided) > 0; attempt++ {
@@ -160,7 +163,8 @@ func (s *peerSearch) runRound(ctx context.Context, queries []peerQuery, required
 	requests, pathHeight := make([]PeerRequest, len(queries)), s.ingress.config.Store.Tip().Header.Height
 	for index, query := range queries {
 		lookup := peerLookup{s.lastHeight, pathHeight, listDigests(query.listRequested()), s.member}
-		requests[index] = PeerRequest{Validator: query.node, Payload: codec.Encode(&lookup), IsSpare: index >= requiredCount}
+		requests[index] = PeerRequest{Validator: query.node, Payload: codec.Encode(&lookup)}
+		requests[index].IsSpare = index >= requiredCount
 	}
 	replies, err := s.ingress.config.Node.CallPeers(ctx, requests)
 	if err != nil {
@@ -169,7 +173,8 @@ func (s *peerSearch) runRound(ctx context.Context, queries []peerQuery, required
 	replyCount := len(slices.DeleteFunc(slices.Clone(replies), func(reply []byte) bool { return len(reply) == 0 }))
 	for index, reply := range replies {
 		// With enough replies, a missing one may only have been slower.
-		if mayBeSlow := len(reply) == 0 && replyCount >= requiredCount; !mayBeSlow && s.applyReply(&queries[index], reply) != nil {
+		mayBeSlow := len(reply) == 0 && replyCount >= requiredCount
+		if !mayBeSlow && s.applyReply(&queries[index], reply) != nil {
 			queries[index].remaining = nil
 		}
 	}

@@ -74,7 +74,8 @@ func (in *Ingress) searchHistory(ctx context.Context, ids searchedIDs) (result s
 		isUnreadable := awaitsBody(position, coverage)
 		member, unusedHeight := ids.describeID(index)
 		if isUnreadable || (unusedHeight < coverage.MissingIDHeight && !coverage.HasLocalIDs(member)) {
-			remote = append(remote, &remoteID{index: index, digest: ids.digests[index], member: string(member), position: position})
+			id := &remoteID{index: index, digest: ids.digests[index], member: string(member), position: position}
+			remote = append(remote, id)
 		}
 		if isUnreadable {
 			// Only peers can prove the outcome, or confirm that it is pruned.
@@ -106,7 +107,9 @@ func (in *Ingress) searchHistory(ctx context.Context, ids searchedIDs) (result s
 }
 
 // findLocalOutcomes reads only the files of the node's own member if that has all ids.
-func (in *Ingress) findLocalOutcomes(ctx context.Context, ids searchedIDs) ([]history.Position, history.Coverage, error) {
+func (in *Ingress) findLocalOutcomes(
+	ctx context.Context, ids searchedIDs,
+) ([]history.Position, history.Coverage, error) {
 	ownMember := in.config.History.PeekCoverage().Member
 	for index := 0; index < len(ids.digests) && ownMember != ""; index++ {
 		if member, _ := ids.describeID(index); string(member) != ownMember {

@@ -64,7 +64,7 @@ func (k *Keeper) Collect(member string, ids []types.IDDigest, done func(Result))
 	for _, node := range memberNodes {
 		c.sources = append(c.sources, &source{node: node, scope: ledger.ScopeOwnMember})
 	}
-	for _, node := range k.sortSources(k.listArchiveNodes()) {
+	for _, node := range k.sortSources(registry.ListActingArchiveNodes()) {
 		if !slices.Contains(memberNodes, node) {
 			c.sources = append(c.sources, &source{node: node, scope: ledger.ScopeAllMembers})
 		}
@@ -162,12 +162,14 @@ func (c *collection) fetchAttestation(asked *source, sent *request) {
 			}
 			// A disseminator would block this node for forwarding an invalid signature.
 			c.ctx.Run(loop.LaneIDs, func() {
-				if !ed25519.VerifyCached(node.TransportKey, sent.buildSignedMessage(c.ctx.GenesisHash), answer.signature) {
+				message := sent.buildSignedMessage(c.ctx.GenesisHash)
+				if !ed25519.VerifyCached(node.TransportKey, message, answer.signature) {
 					answer = nil
 				}
 			}, func() { c.handleResponse(asked, node.TransportKey, answer) })
 		},
-		Timeout: c.ctx.Tuning().Fetch.LookupTimeout, OnFailure: func() { c.handleResponse(asked, node.TransportKey, nil) },
+		Timeout:   c.ctx.Tuning().Fetch.LookupTimeout,
+		OnFailure: func() { c.handleResponse(asked, node.TransportKey, nil) },
 	})
 }
 

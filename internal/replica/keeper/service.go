@@ -111,7 +111,8 @@ func (k *Keeper) serveRequest(peer wire.Peer, received *request, respond func(co
 		respond(nil)
 		return
 	}
-	k.Resolver.RespondFromLane(resolver.Live, loop.LaneKeeper+loop.Lane(k.SelectShard(peer.Node)), respond, func() codec.Value {
+	lane := loop.LaneKeeper + loop.Lane(k.SelectShard(peer.Node))
+	k.Resolver.RespondFromLane(resolver.Live, lane, respond, func() codec.Value {
 		if answer := attest(); answer != nil {
 			return answer
 		}

@@ -52,7 +52,11 @@ func newTestChain(version uint32) *testchain.Chain {
 func newTestKeeper(chain *testchain.Chain, self types.NodeID, ids fixedIDs) *Keeper {
 	node := looptest.NewNetwork(1, chain.Genesis, chain.Scheme).AddNode(self)
 	node.Context.IDs = ids
-	table := peers.NewTable(node.Context, node.Peer.Instance, peers.Keys{Own: chain.TransportKeys[self], FindPublicKey: chain.FindTransportKey})
+	table := peers.NewTable(
+		node.Context,
+		node.Peer.Instance,
+		peers.Keys{Own: chain.TransportKeys[self], FindPublicKey: chain.FindTransportKey},
+	)
 	table.SetSelf(self)
 	return New(node.Context, Dependencies{
 		Chain: testchain.Tip{Chain: chain}, Peers: table, TransportKey: chain.TransportKeys[self],
@@ -98,7 +102,12 @@ func TestKeeperSignsOnlyWhatItsIndexShows(t *testing.T) {
 		"ordinary node for all":        {5, all, fixedIDs{usedHeight: unused, coveredHeight: testHeight}, "refused"},
 		"unknown scope":                {0, all + 1, fixedIDs{usedHeight: unused, coveredHeight: testHeight}, "refused"},
 	} {
-		sent := &request{height: testHeight, blockHash: chain.Tip.Header.Hash(), scope: test.scope, ids: []types.IDDigest{{1}, {2}}}
+		sent := &request{
+			height:    testHeight,
+			blockHash: chain.Tip.Header.Hash(),
+			scope:     test.scope,
+			ids:       []types.IDDigest{{1}, {2}},
+		}
 		if actual := describeAnswer(newTestKeeper(chain, test.self, test.ids), sent); actual != test.expected {
 			t.Errorf("%s: the answer is %q, expected %q", name, actual, test.expected)
 		}

@@ -37,19 +37,11 @@ func (k *Keeper) isUsable(node types.NodeID) bool {
 	return isReachable && k.ctx.Elapsed() >= k.suspendedUntil[node]
 }
 
-// listArchiveNodes omits those whose attestations no longer count.
-func (k *Keeper) listArchiveNodes() []types.NodeID {
-	registry := k.Chain.Registry()
-	return slices.DeleteFunc(registry.ListArchiveNodeIDs(), func(node types.NodeID) bool {
-		_, isActing := registry.FindActingNode(node)
-		return !isActing
-	})
-}
-
 // sortSources puts this node first, and then the nearest. Equally near ones share the load.
 func (k *Keeper) sortSources(nodes []types.NodeID) []types.NodeID {
 	if len(nodes) > 1 {
-		k.ctx.Random().Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
+		k.ctx.Random().
+			Shuffle(len(nodes), func(left, right int) { nodes[left], nodes[right] = nodes[right], nodes[left] })
 	}
 	getRank := func(node types.NodeID) time.Duration {
 		if k.Peers.IsSelf(node) {
@@ -57,7 +49,10 @@ func (k *Keeper) sortSources(nodes []types.NodeID) []types.NodeID {
 		}
 		return k.Peers.EstimateLatency(node) / k.ctx.Tuning().Batches.PublishMargin
 	}
-	slices.SortStableFunc(nodes, func(left, right types.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	slices.SortStableFunc(
+		nodes,
+		func(left, right types.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) },
+	)
 	return nodes
 }
 
@@ -80,7 +75,8 @@ func (k *Keeper) PrefersArchiveNodes(members []string) bool {
 		}
 	}
 	isUnusable := func(node types.NodeID) bool { return !k.isUsable(node) }
-	return signatureCount > majority && len(slices.DeleteFunc(k.listArchiveNodes(), isUnusable)) >= majority
+	usableCount := len(slices.DeleteFunc(registry.ListActingArchiveNodes(), isUnusable))
+	return signatureCount > majority && usableCount >= majority
 }
 
 // EstimateDelay returns how long a collection from peers takes, or 0 if the node has not needed one lately.

@@ -62,7 +62,9 @@ func (d *Disseminator) handleBatch(batch *broadcast.Batch) {
 
 func (d *Disseminator) startDelivery(batch *broadcast.Batch) {
 	if witnesses := d.listWitnesses(batch); witnesses != nil && d.deliveries[batch.Key] == nil {
-		d.deliveries[batch.Key] = &delivery{sizeBytes: batch.CountBytes(), publishedAt: d.ctx.Elapsed(), witnesses: witnesses}
+		d.deliveries[batch.Key] = &delivery{
+			sizeBytes: batch.CountBytes(), publishedAt: d.ctx.Elapsed(), witnesses: witnesses,
+		}
 		d.window.inFlightBytes += batch.CountBytes()
 	}
 }

@@ -218,7 +218,8 @@ func (d *Disseminator) publishRound(bundles []queuedBundle) {
 	replies := map[wire.Peer]acknowledgments{}
 	for len(bundles) > 0 && d.isEligible() {
 		parts := []*ledger.Batch{bundles[0].Batch}
-		for sizeBytes := parts[0].CountBytes(); len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
+		sizeBytes := parts[0].CountBytes()
+		for ; len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
 			if sizeBytes += bundles[len(parts)].CountBytes(); sizeBytes > batchBytes {
 				break
 			}

@@ -80,7 +80,8 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, kee
 		entriesByID: map[types.IDDigest][]*entry{}, forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
-	p.keepers, p.flushTimer, p.retryTimer = keepers, loop.NewTrigger(ctx, p.flushBundles), loop.NewTrigger(ctx, p.retryUnattested)
+	p.keepers = keepers
+	p.flushTimer, p.retryTimer = loop.NewTrigger(ctx, p.flushBundles), loop.NewTrigger(ctx, p.retryUnattested)
 	loop.Handle(ctx, wire.KindAcknowledgments, p.handleAcknowledgments)
 	return p
 }

@@ -48,7 +48,8 @@ func (c *Cluster) hasLostKeepers(member string) bool {
 	}
 	// A node imports pruned IDs only from a majority of the archive nodes.
 	isLostOrIncomplete := func(node types.NodeID) bool {
-		return isLost(node) || !slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.Node == node && h.canAttest(member) })
+		return isLost(node) ||
+			!slices.ContainsFunc(c.Hosts, func(h *Host) bool { return h.Node == node && h.canAttest(member) })
 	}
 	return registry.NextVersion().Rules().HasKeepers &&
 		len(slices.DeleteFunc(registry.ListArchiveNodeIDs(), isLost)) < registry.GetArchiveMajority() &&
@@ -59,7 +60,10 @@ func (r *request) getMember() string { return string(r.transaction.Member) }
 
 // hasRequestWithoutKeepers reports whether a request waits for a member that hasLostKeepers.
 func (c *Cluster) hasRequestWithoutKeepers() bool {
-	return slices.ContainsFunc(c.requests, func(submitted *request) bool { return c.hasLostKeepers(submitted.getMember()) })
+	return slices.ContainsFunc(
+		c.requests,
+		func(submitted *request) bool { return c.hasLostKeepers(submitted.getMember()) },
+	)
 }
 
 // trustsAnswer reports whether the promises assume a true answer of a Byzantine host to a lookup: it is
@@ -70,6 +74,16 @@ func (c *Cluster) trustsAnswer(request []byte) bool {
 	if !registry.NextVersion().Rules().HasKeepers || len(request) < digestsOffset || request[0] != 0 {
 		return false
 	}
-	namesMember := len(request) > digestsOffset+len(types.IDDigest{})*int(binary.BigEndian.Uint32(request[countOffset:]))
-	return namesMember || types.NewBitmap(registry.ListArchiveNodeIDs()...).Intersect(c.config.Byzantine).Count() >= registry.GetArchiveMajority()
+	namesMember := len(
+		request,
+	) > digestsOffset+len(
+		types.IDDigest{},
+	)*int(
+		binary.BigEndian.Uint32(request[countOffset:]),
+	)
+	return namesMember ||
+		types.NewBitmap(registry.ListArchiveNodeIDs()...).
+			Intersect(c.config.Byzantine).
+			Count() >=
+			registry.GetArchiveMajority()
 }

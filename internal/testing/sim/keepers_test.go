@@ -25,7 +25,12 @@ var keeperStakes = []uint64{11, 11, 11, 11, 11, 9, 9, 9, 9, 9}
 // attestBatch returns batch with the attestations of the archive nodes, so that a block takes its transactions.
 func (h *Host) attestBatch(batch *ledger.Batch) *ledger.Batch {
 	if blocks := h.Replica().Chain; len(batch.Bytes) > 0 {
-		batch.Bundles = testchain.AttestByArchiveNodes(h.cluster.Network, blocks.Registry(), blocks.Finality().Header.Hash(), batch.Bytes)
+		batch.Bundles = testchain.AttestByArchiveNodes(
+			h.cluster.Network,
+			blocks.Registry(),
+			blocks.Finality().Header.Hash(),
+			batch.Bytes,
+		)
 	}
 	return batch
 }
@@ -42,8 +47,17 @@ func (s *Script) signPayment(memberIndex int, id string) *request {
 }
 
 func (s *Script) signTreasuryPayment(id string) *request {
-	transfer := types.Transfer{ID: id, From: types.Account{Member: types.TreasuryMember}, To: testnet.NewAccount(0, 0), Amount: 1}
-	transaction := types.Transaction{Member: types.TreasuryMember, Expiry: s.ComputeExpiry(s.Registry().Slot), Transfers: []types.Transfer{transfer}}
+	transfer := types.Transfer{
+		ID:     id,
+		From:   types.Account{Member: types.TreasuryMember},
+		To:     testnet.NewAccount(0, 0),
+		Amount: 1,
+	}
+	transaction := types.Transaction{
+		Member:    types.TreasuryMember,
+		Expiry:    s.ComputeExpiry(s.Registry().Slot),
+		Transfers: []types.Transfer{transfer},
+	}
 	return parseRequest(s.SignTransaction(s.CooperativeKey, transaction))
 }
 
@@ -103,11 +117,14 @@ var keeperFaults = map[string]func(s *Script, hosts ...*Host) (undo func()){
 	"gap":    func(_ *Script, hosts ...*Host) func() { return replaceIDs(missingIDs{}, hosts...) },
 	"denial": func(_ *Script, hosts ...*Host) func() { return replaceIDs(usedIDs{}, hosts...) },
 	"silence": func(s *Script, hosts ...*Host) func() {
-		return s.Drop(func(m *Message) bool { return m.Kind == wire.KindAttestationResponse && slices.Contains(hosts, m.From) })
+		return s.Drop(
+			func(m *Message) bool { return m.Kind == wire.KindAttestationResponse && slices.Contains(hosts, m.From) },
+		)
 	},
 	"invalid signature": func(s *Script, hosts ...*Host) func() {
 		return s.Drop(func(m *Message) bool {
-			if m.Kind == wire.KindAttestationResponse && slices.Contains(hosts, m.From) && len(m.Payload) > signatureBytes {
+			if m.Kind == wire.KindAttestationResponse && slices.Contains(hosts, m.From) &&
+				len(m.Payload) > signatureBytes {
 				m.Payload = slices.Clone(m.Payload)
 				m.Payload[len(m.Payload)-signatureBytes/4]++
 			}
@@ -128,7 +145,10 @@ func TestMemberPaysInTimeWhileItsNodeAndTwoArchiveNodesFail(t *testing.T) {
 		}
 		undo()
 	}
-	if ingress := s.Hosts[9]; slices.ContainsFunc(s.Hosts, func(h *Host) bool { return h.Replica().Context.IsBlocked(ingress.Node) }) {
+	if ingress := s.Hosts[9]; slices.ContainsFunc(
+		s.Hosts,
+		func(h *Host) bool { return h.Replica().Context.IsBlocked(ingress.Node) },
+	) {
 		t.Error("a host has blocked the ingress node")
 	}
 }
@@ -161,14 +181,27 @@ func TestLostArchiveMajorityStopsOnlyMembersWithoutANode(t *testing.T) {
 	// The first bundle has all members, and the archive nodes refuse it.
 	waiting := s.signPayment(0, "waiting")
 	ingress.submitRequest(waiting)
-	s.settlePayments(ingress, s.signPayment(3, "a"), s.signPayment(4, "a"), s.signPayment(5, "a"), s.signPayment(6, "a"))
+	s.settlePayments(
+		ingress,
+		s.signPayment(3, "a"),
+		s.signPayment(4, "a"),
+		s.signPayment(5, "a"),
+		s.signPayment(6, "a"),
+	)
 
 	acceptedBytes := 0
 	for index := range 40 {
 		transfers := make([]types.Transfer, 200)
 		for position := range transfers {
 			transfers[position] = types.Transfer{
-				ID: fmt.Sprintf("%032d%032d", index, position), From: testnet.NewAccount(1, 0), To: testnet.NewAccount(2, 0), Amount: 1,
+				ID: fmt.Sprintf(
+					"%032d%032d",
+					index,
+					position,
+				),
+				From:   testnet.NewAccount(1, 0),
+				To:     testnet.NewAccount(2, 0),
+				Amount: 1,
 			}
 		}
 		if flood := parseRequest(s.SignTransfers(1, s.Registry().Slot, transfers...)); ingress.addTransaction(flood) {
@@ -177,7 +210,11 @@ func TestLostArchiveMajorityStopsOnlyMembersWithoutANode(t *testing.T) {
 		s.RunFor(Slot / 4)
 	}
 	if limitBytes := ingress.Replica().Context.Tuning().Admission.ReserveBytes; acceptedBytes > limitBytes {
-		t.Errorf("the host has accepted %d bytes of a member without a keeper, expected at most %d", acceptedBytes, limitBytes)
+		t.Errorf(
+			"the host has accepted %d bytes of a member without a keeper, expected at most %d",
+			acceptedBytes,
+			limitBytes,
+		)
 	}
 	s.settlePayments(ingress, s.signPayment(9, "b"), s.signPayment(6, "b"))
 	if s.history.usedIDs[waiting.id] {
@@ -187,7 +224,11 @@ func TestLostArchiveMajorityStopsOnlyMembersWithoutANode(t *testing.T) {
 		t.Errorf("the host reports %q as a member without a keeper, expected %q", member, waiting.getMember())
 	}
 	undo()
-	s.WaitWithin(Slot+normalWait, "outcome of the waiting payment", func() bool { return s.history.usedIDs[waiting.id] })
+	s.WaitWithin(
+		Slot+normalWait,
+		"outcome of the waiting payment",
+		func() bool { return s.history.usedIDs[waiting.id] },
+	)
 }
 
 // In version 4 such notices of over a third of the stake make leaders order nothing.
@@ -208,7 +249,13 @@ func TestOldIDOfOneMemberDelaysNoOtherMemberOfItsBundle(t *testing.T) {
 	s.settlePayments(s.Hosts[1], s.signInvoice("old"))
 	s.passAttestedHeight()
 	s.Hosts[9].addTransaction(s.signInvoice("old"))
-	s.settlePayments(s.Hosts[9], s.signInvoice("new"), s.signPayment(5, "new"), s.signPayment(6, "new"), s.signTreasuryPayment("new"))
+	s.settlePayments(
+		s.Hosts[9],
+		s.signInvoice("new"),
+		s.signPayment(5, "new"),
+		s.signPayment(6, "new"),
+		s.signTreasuryPayment("new"),
+	)
 }
 
 func TestOldIDDelaysNoOtherTransactionOfItsBundle(t *testing.T) {
@@ -256,7 +303,9 @@ func TestDishonestMinorityPaysNoIDTwiceAndCostsNoView(t *testing.T) {
 		s.settlePayments(witness, s.signInvoice(fmt.Sprint("new-", index)))
 	}
 	s.WaitForBlocks(1, witness)
-	if viewCount, heightCount := uint64(witness.View()-firstView), witness.Height()-firstHeight; viewCount != heightCount {
+	if viewCount, heightCount := uint64(
+		witness.View()-firstView,
+	), witness.Height()-firstHeight; viewCount != heightCount {
 		t.Errorf("%d blocks took %d views", heightCount, viewCount)
 	}
 }

@@ -183,7 +183,8 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 		if !isDue || batch.state != stateUnordered || !p.hasNewIDs(batch) || now-batch.waitingSince < minAge {
 			continue
 		}
-		if sizeBytes := listedBytes[batch.Sender] + batch.CountBytes(); sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {
+		sizeBytes := listedBytes[batch.Sender] + batch.CountBytes()
+		if sizeBytes <= 2*p.getFullAllowanceBytes(batch.Sender) {
 			overdue, listedBytes[batch.Sender] = append(overdue, batch), sizeBytes
 		}
 	}

@@ -68,7 +68,9 @@ func (m *batchMessage) encodeUncompressed() []byte {
 
 // describeBatch hashes the transactions, for the signature and for the block's header.
 func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch Batch, signedMessage []byte) {
-	content := &ledger.Batch{Bytes: m.transactions, Bundles: m.bundles, CheckedHeight: m.checkedHeight, Sender: m.signer}
+	content := &ledger.Batch{
+		Bytes: m.transactions, Bundles: m.bundles, CheckedHeight: m.checkedHeight, Sender: m.signer,
+	}
 	contentHash := content.Hash()
 	if len(m.bundles) > 0 {
 		contentHash = content.HashWithBundles()

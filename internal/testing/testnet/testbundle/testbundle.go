@@ -7,7 +7,12 @@ import (
 )
 
 // Sign returns the bundle of all transactions, with an attestation by each of keys. It stops at a malformed one.
-func Sign(genesisHash, blockHash types.Hash, transactions []byte, scope ledger.Scope, keys ...*types.PrivateKey) ledger.Bundle {
+func Sign(
+	genesisHash, blockHash types.Hash,
+	transactions []byte,
+	scope ledger.Scope,
+	keys ...*types.PrivateKey,
+) ledger.Bundle {
 	bundle := ledger.Bundle{BlockHash: blockHash}
 	var ids []types.IDDigest
 	for rest := transactions; len(rest) > 0; bundle.TransactionCount++ {

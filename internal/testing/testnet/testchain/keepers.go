@@ -55,7 +55,12 @@ func (x IDIndex) FindKeptIDs(_ string, ids []types.IDDigest) (usedHeights []uint
 
 // AttestByArchiveNodes returns the one bundle of transactions, which a majority of the
 // archive nodes in registry has attested without a search. It returns nil without Rules.HasKeepers.
-func AttestByArchiveNodes(network *testnet.Network, registry *ledger.Registry, blockHash types.Hash, transactions []byte) []ledger.Bundle {
+func AttestByArchiveNodes(
+	network *testnet.Network,
+	registry *ledger.Registry,
+	blockHash types.Hash,
+	transactions []byte,
+) []ledger.Bundle {
 	if !registry.NextVersion().Rules().HasKeepers {
 		return nil
 	}
@@ -65,7 +70,9 @@ func AttestByArchiveNodes(network *testnet.Network, registry *ledger.Registry, b
 			keys = append(keys, network.TransportKeys[id])
 		}
 	}
-	return []ledger.Bundle{testbundle.Sign(network.GenesisHash, blockHash, transactions, ledger.ScopeAllMembers, keys...)}
+	return []ledger.Bundle{
+		testbundle.Sign(network.GenesisHash, blockHash, transactions, ledger.ScopeAllMembers, keys...),
+	}
 }
 
 // NewAttestedBatch returns a batch of transactions that the next block accepts.
