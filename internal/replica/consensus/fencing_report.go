@@ -74,6 +74,10 @@ func (e *Engine) describeCatchUp() (reason string, missing []types.NodeID) {
 }
 
 func (e *Engine) describeCandidacy() string {
+	if e.tip.Height < e.incarnation.requestHeight {
+		return fmt.Sprintf("this process is a candidate, and another instance of its key keeps replacing it; "+
+			"it requests its registration again at height %d", e.incarnation.requestHeight)
+	}
 	if e.incarnation.request == nil {
 		return "this process is a candidate, and its key has used up its registrations for now"
 	}

@@ -36,6 +36,8 @@ type incarnation struct {
 	// waits until requestHeight, so that the two do not use up their registrations.
 	registeredID                  types.IncarnationID
 	displacedCount, requestHeight uint64
+	// requestedIDs has the last incarnations that this process has requested. Their registration is no displacement.
+	requestedIDs []types.IncarnationID
 	// ableAt is when the process last had what it needs to vote.
 	ableAt time.Duration
 
@@ -271,8 +273,10 @@ func (i *incarnation) recordDisplacement(mustYield bool) {
 		i.registeredID = own
 	case mustYield:
 		i.registeredID, i.displacedCount, i.requestHeight = types.IncarnationID{}, 0, 0
+	case slices.Contains(i.requestedIDs, i.findOwnValidator().Incarnation.ID):
+		i.registeredID = types.IncarnationID{}
 	case i.registeredID == own:
-		// The first time can be a late registration of an earlier incarnation of this disk.
+		// The first time can be a late registration of an earlier process of this disk.
 		if i.displacedCount > 0 {
 			i.requestHeight = i.tip.Height + i.ctx.Tuning().Fencing.OmittedBlockCount<<(2*i.displacedCount)
 		}
@@ -296,6 +300,14 @@ func (i *incarnation) updateRequest(mayRequest bool) {
 	}
 	if request := types.NewIncarnationRegistration(validator.Index, own, i.tip.Height); i.tip.CanRegisterIncarnation(request) {
 		i.request, i.notice.Registration = request, i.SignOperation(i.tip, request)
+		i.recordRequestedID(own.ID)
+	}
+}
+
+func (i *incarnation) recordRequestedID(id types.IncarnationID) {
+	const maxRequestedIDCount = 4
+	if !slices.Contains(i.requestedIDs, id) {
+		i.requestedIDs = append(i.requestedIDs[max(len(i.requestedIDs)+1-maxRequestedIDCount, 0):], id)
 	}
 }
 

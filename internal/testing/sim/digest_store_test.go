@@ -80,6 +80,30 @@ func TestOutageOfAllStoresNeedsNoConfirmation(t *testing.T) {
 	s.CheckConvergence()
 }
 
+// In each outage, the process requests a registration on tmpfs, and has resumed its suspended incarnation when a block
+// includes that request. That is no second host, so the next request must not be delayed.
+func TestRepeatedStoreOutagesDoNotDelayTheRegistration(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{10, 30, 30, 30}, PersistentKeys: listKeys(4)})
+	h := s.Hosts[0]
+	for range 3 {
+		registeredHeight := s.Registry().Validators[0].Incarnation.Height
+		h.PersistentStore.Outage = OutageRefuses
+		s.WaitForRole(peers.RoleRecovering, h)
+		s.RunFor(Slot / 4)
+		heal := s.Isolate(h)
+		s.WaitWithin(finalityDeadline, "registration on tmpfs", func() bool {
+			return s.Registry().Validators[0].Incarnation.Height > registeredHeight
+		})
+		h.PersistentStore.Outage = OutageNone
+		s.WaitForRole(peers.RoleActive, h)
+		heal()
+		s.WaitWithin(finalityDeadline, "registration of the resumed incarnation", func() bool {
+			return s.Registry().Validators[0].Incarnation.IsPersistent
+		})
+		s.WaitForBlocks(2, h)
+	}
+}
+
 // The store still has the digest of the registered incarnation, which a restored disk could resume.
 func TestProcessWithoutItsStoreRefusesAConfirmation(t *testing.T) {
 	s := startScript(t, Config{PersistentKeys: listKeys(1)})
