@@ -52,6 +52,22 @@ Wrong guesses of the harness, each found by a seed:
 - A test confirmed inside the predicate of `RunUntil`. Each confirmation scheduled an event at the same instant, so time stood still and the process grew to 49 GB.
 - The search for a connected quorum tried every subset when none existed. That was rare before, and a required wait makes it the common case. It now prunes, because a further key never hurts.
 
+## What the seeds found in the replica
+
+| Finding | Fix |
+| --- | --- |
+| A confirmation could apply to a later incarnation than the one that the operator had seen. | It names the incarnation. |
+| A further restore erased the record of a rollback that an earlier start had detected. | A marker on tmpfs keeps it. |
+| A disk had a permit and not its block, and never fetched it. | It fetches the block. |
+| Two hosts of one key that cannot reach each other replaced each other until the key's registrations were used up. | Exponential backoff: 10 replacements in 52 blocks. |
+| That backoff also counted the process's own late requests, so a second store outage cost 16 blocks as a candidate. | It remembers its last requested IDs. |
+| Two copies of one disk kept one ID, and peers asked only one to sign. | Each forces a swap when it sees the other. |
+| A validator that connected during a view never got its proposal. | The leader repeats it for one slot. Without that limit, a flapping link broke promise 4. |
+| Leaders alternated with a mass restart that could not succeed. | Only if silent validators can fail the majority permit, and not the mass restart. |
+| A paired key that is a quorum alone signed before it had heard its other host. | It waits one slot. |
+
+Treating a primary that only relays reach as impaired was tried, and reverted: it broke two failover tests.
+
 ## The lab's checker
 
 It derives the registered stake from the fault timeline. A node that never registers again would excuse every later stall, so after 8 slots in a finalizing quorum it counts as registered whatever it says.

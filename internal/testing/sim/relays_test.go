@@ -76,14 +76,20 @@ func TestRestoredValidatorRecoversThroughARelay(t *testing.T) {
 
 // Validator 1 is connected to neither instance, so only relays show it the primary.
 func TestSecondInstanceDoesNotTakeOverThroughARelay(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{49, 49, 2}})
-	second := s.AddHost(0)
-	s.Cut([]*Host{second}, s.Hosts[1:2])
-	s.resetLink(s.Hosts[:1], s.Hosts[1:2])
-	second.Start()
-	s.requireSteadyFinality()
-	if role := second.Replica().Peers.Role(); role.CanVote() {
-		t.Errorf("the second instance is %v beside an active one", role)
+	for name, start := range map[string]func(*testing.T, Config) *Script{
+		"version 4": startVersion4Script, "incarnations": startScript,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := start(t, Config{Stakes: []uint64{49, 49, 2}})
+			second := s.AddHost(0)
+			s.Cut([]*Host{second}, s.Hosts[1:2])
+			s.resetLink(s.Hosts[:1], s.Hosts[1:2])
+			second.Start()
+			s.requireSteadyFinality()
+			if role := second.Replica().Peers.Role(); role.CanVote() {
+				t.Errorf("the second instance is %v beside an active one", role)
+			}
+		})
 	}
 }
 
