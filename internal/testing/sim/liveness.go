@@ -34,6 +34,8 @@ type livenessMonitor struct {
 	// waitingSince is when a connected quorum lost its last possible permit. It is valid if isWaiting.
 	isWaiting    bool
 	waitingSince time.Duration
+	// lastWaitAt is the last tick of a wait. A key that is a quorum alone stays in connectedAt across a change of host.
+	lastWaitAt time.Duration
 
 	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
 	targetTicks []time.Duration
@@ -94,7 +96,7 @@ func (c *Cluster) checkLiveness() {
 }
 
 func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property) {
-	if c.liveness.finalizedAt < since && c.hasConnectedQuorum(since) {
+	if max(c.liveness.finalizedAt, c.liveness.lastWaitAt) < since && c.hasConnectedQuorum(since) {
 		c.reportViolation(property, "no finality for %v with a connected quorum%v", limit, (*hostSummary)(c))
 	}
 }

@@ -80,6 +80,7 @@ func (c *Cluster) measureRequiredWait() {
 	if !m.isWaiting {
 		return
 	}
+	m.lastWaitAt = m.clock
 	wait := m.clock - m.waitingSince
 	if c.LongestRequiredWait = max(c.LongestRequiredWait, wait); wait == finalityTarget {
 		c.recordEvent("required_wait")
