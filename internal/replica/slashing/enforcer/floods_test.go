@@ -83,7 +83,9 @@ func TestFalseClaimOfABroadcastCannotSaveAPayout(t *testing.T) {
 	c := newCluster(t, 48)
 	c.withdrawDeposits(1, 47)
 	c.censors = types.NewBitmap(listRange(1, 6)...)
-	c.requireStatus(StatusConvicted, 0, nil, c.SignDoubleVote(1000, 47))
+	// Submit would copy the evidence to a quorum.
+	c.nodes[0].ObserveEvidence([]types.Evidence{c.SignDoubleVote(1000, 47)})
+	c.runForSlots(1)
 	c.nodes[0].handleEvidence(wire.Peer{Node: 47}, &evidenceMessage{offered: types.NewBitmap(47), isBroadcast: true})
 	c.runViews(7)
 	c.requirePenalties(47)
