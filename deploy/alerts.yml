@@ -121,14 +121,14 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, and are safe only below a third.
+          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, and count towards the faulty third.
           runbook: Failover pairs
 
       - alert: MarrowDuplicatedStakeUnsafe
         expr: marrow_duplicated_stake_ratio >= 1 / 3
         labels: {severity: critical}
         annotations:
-          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, so a partition can fork the ledger.
+          summary: Failover pairs hold {{ $value | humanizePercentage }} of the stake, so safety also needs every validator to be honest.
           runbook: Failover pairs
 
       # Validators tolerate an offset of a quarter slot (rule 2).

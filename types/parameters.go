@@ -21,10 +21,12 @@ const (
 
 // ParameterMassRestart is the share of the stake that a mass-restart permit needs. It is 0, which disables
 // those permits, or from MinMassRestartPercent to 100. It needs Rules.HasIncarnations.
+const ParameterMassRestart ParameterName = "mass_restart_percent"
+
+// The default of ParameterMassRestart, and its lowest value other than 0.
 const (
-	ParameterMassRestart      ParameterName = "mass_restart_percent"
-	DefaultMassRestartPercent               = 95
-	MinMassRestartPercent                   = 90
+	DefaultMassRestartPercent = 95
+	MinMassRestartPercent     = 90
 )
 
 // minProposalBlocks leaves time to approve the proposal that corrects the value.

@@ -80,7 +80,7 @@ func (x *catalog) explainFailure(height uint64, cause error) error {
 	x.mutex.RLock()
 	hasList, isArchived := listHeights(x.manifest.runs[familyIDLists]).Contains(height), x.archived.Contains(height)
 	x.mutex.RUnlock()
-	if hasList && (height > prunedHeight || !(isArchived || x.getRole().Archived.Contains(height))) {
+	if hasList && (height > prunedHeight || (!isArchived && !x.getRole().Archived.Contains(height))) {
 		return fmt.Errorf("read block %d: %w", height, ErrBodyMissing)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.

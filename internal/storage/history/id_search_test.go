@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +66,7 @@ func TestLookupReadsTwoTablesAtEveryStepOfTheMerges(t *testing.T) {
 		n.store.publishThrough(n.Index, n.store.tipHeight+5)
 		for n.RunTasks() {
 			n.readNames = nil
-			_, _, err := n.FindKeptIDs("", []types.IDDigest{types.NewIDDigest("bolt", string(rune(random.Int32())))})
+			_, _, err := n.FindKeptIDs("", []types.IDDigest{types.NewIDDigest("bolt", fmt.Sprint(random.Int32()))})
 			if err != nil || len(n.readNames) > 2 {
 				t.Fatalf("a lookup has read %v with error %v, expected at most 2 reads", n.readNames, err)
 			}

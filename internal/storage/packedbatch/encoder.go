@@ -78,7 +78,8 @@ func (p *Packed) addTransaction(raw *types.RawTransaction, dictionary *dictionar
 	payload = append(payload, raw.Signature()[:]...)
 	for _, item := range raw.Items() {
 		p.rows = append(p.rows, shared)
-		added, textBytes := &p.rows[len(p.rows)-1], 0
+		added := &p.rows[len(p.rows)-1]
+		var textBytes int
 		payload, added[columnIDSuffix], textBytes = appendPackedID(payload, item.ID)
 		added[columnKind], added[columnIDTextBytes] = uint32(item.Kind), uint32(textBytes)
 		switch item.Kind {
