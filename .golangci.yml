@@ -16,7 +16,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Each layer imports only the layers before it: base, format, ledger, storage, replica, node, payment, cli, testing.
+      # Each layer imports only the layers before it: base, format, ledger, storage, replica, node, payment, operator, cli, testing.
       # Tests and their fixtures (packages named *test) are exempt.
       rules:
         public:
@@ -27,6 +27,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/node, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/payment, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/cli, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/testing, desc: public packages use only base and format }
         base:
@@ -44,6 +45,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -54,6 +56,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -63,6 +66,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -71,6 +75,7 @@ linters:
           deny:
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -80,6 +85,7 @@ linters:
           files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
             - { pkg: marlowe.example/marrow/client, desc: servers use apitypes }
@@ -87,6 +93,13 @@ linters:
           files: ["**/internal/payment/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/node, desc: payments reach a node only through the client }
+            - { pkg: github.com/spf13, desc: flags belong to cli }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
+        operator:
+          files: ["**/internal/operator/**", "!$test", "!**/*test/*.go"]
+          deny:
             - { pkg: github.com/spf13, desc: flags belong to cli }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }

@@ -1,20 +1,80 @@
 package main
 
 import (
-	"strings"
+	"fmt"
+	"os"
 	"testing"
+
+	"marlowe.example/marrow/internal/cli/devnet"
 )
 
-// A snapshot or a checkpoint that is newer than the copied journals names blocks that the copy lacks.
-func TestBackupCopiesTheJournalsLastAndPassesItsAudit(t *testing.T) {
-	c := startCluster(t, 1)
-	c.waitForFinalizedHeight(0)
-	blocks := c.readRunbookBlocks("Backup")
-	c.runRunbookBlock(0, `tar() { command tar "$@" || [ $? = 1 ]; }`+"\n"+blocks[0])
-	names := c.runRunbookBlock(0, "tar -tf data.tar")
-	snapshots, checkpoint := strings.Index(names, "data/blocks/snapshots/"), strings.Index(names, "data/blocks/blocks/checkpoint\n")
-	if snapshots != 0 || checkpoint > strings.Index(names, "data/blocks/blocks/\n") || strings.Count(names, "/blocks/checkpoint\n") != 1 {
-		t.Errorf("the archive has the order\n%sexpected the snapshots, the checkpoint, and then the rest", names)
+const runbookBackupPath = "/backups/monday"
+
+func (c *cluster) getIncarnation(nodeIndex int) any {
+	return c.runJSON(0, "status --node", c.urls[nodeIndex])["fencing"].(jsonObject)["incarnation"]
+}
+
+func TestValidatorIsRestoredFromABackupUnderLoad(t *testing.T) {
+	c := newWorkspace(t).startCluster(devnet.Spec{ValidatorCount: 4, Slot: testSlot, DigestStore: "directory"})
+	stopLoad := c.startLoad(400)
+	const nodeIndex = 3
+	homeFlag := "--home=" + c.network.Nodes[nodeIndex].Home
+	runSection := func(heading string) (output string) {
+		for _, block := range c.readRunbookBlocks(heading) {
+			output += c.runRunbookBlock(nodeIndex, block, runbookBackupPath, "backup")
+		}
+		return output
 	}
-	c.requireSubstrings(c.runRunbookBlock(0, blocks[1]), "passed the audit")
+	c.waitForFinalizedHeight(nodeIndex)
+	c.requireSubstrings(runSection("Backup"), "Wrote and verified backup", "Verified backup", "backup passed the audit")
+	c.requireFields(c.runJSON(0, "backup keys --skip-data", homeFlag), jsonObject{"has_data": false})
+	c.requireSubstrings(c.runMarrow(1, "restore backup --replace", homeFlag).stderr, "a restore needs a stopped node")
+
+	c.waitForFinalizedHeight(nodeIndex)
+	incarnations := map[any]bool{c.getIncarnation(nodeIndex): true}
+	c.requireSubstrings(runSection("Restore"), "Restored and verified", "Former files:")
+	c.waitForStanding(nodeIndex, "registered")
+	incarnations[c.getIncarnation(nodeIndex)] = true
+
+	c.nodes[nodeIndex].Stop()
+	c.requireSubstrings(c.runMarrow(1, "restore keys", homeFlag).stderr, "Pass --replace")
+	c.requireNoError(os.RemoveAll(c.resolvePath(c.network.Nodes[nodeIndex].Home)))
+	c.writeFile("checkpoint.json", c.runMarrow(0, "checkpoint").stdout)
+	c.runMarrow(0, "restore keys --checkpoint checkpoint.json", homeFlag)
+	c.rebootNode(nodeIndex)
+	c.waitForStanding(nodeIndex, "registered")
+	incarnations[c.getIncarnation(nodeIndex)] = true
+	c.requireEqual("number of incarnations", len(incarnations), 3)
+
+	transferCount := stopLoad()
+	c.waitForFinalizedHeight(nodeIndex)
+	balance := c.runJSON(0, "balance member1/1 --node", c.urls[nodeIndex])
+	c.requireFields(balance, jsonObject{"balance": fmt.Sprintf("%d.00", 100_000_000+transferCount)})
+	c.requireFields(c.runJSON(0, "evidence list"), jsonObject{"penalties": []any{}})
+}
+
+// After a reboot, tmpfs cannot show the rollback.
+func TestRestoredValidatorRefusesAPlainConfirmation(t *testing.T) {
+	c := startCluster(t, 1)
+	homeDirectory := c.network.Nodes[0].Home
+	c.waitForFinalizedHeight(0)
+	c.runMarrow(0, "backup backup --home", homeDirectory)
+	c.cutPower(1, fmt.Sprintf("rm -r %[2]s; %[1]s restore backup --home %[2]s", marrowPath, homeDirectory))
+	code := c.waitForCode(c.urls[0])
+	c.requireSubstrings(c.runMarrow(1, "confirm-intact", code, "--home", homeDirectory).stderr, "--despite-rollback")
+	c.runMarrow(0, "confirm-intact --despite-rollback", code, "--home", homeDirectory)
+	c.waitForFinalizedHeight(0)
+}
+
+func TestBackupOfDamagedDataFailsButCanBeRestored(t *testing.T) {
+	c := startCluster(t, 1)
+	homeDirectory := c.network.Nodes[0].Home
+	c.waitForFinalizedHeight(0)
+	c.nodes[0].Stop()
+	c.writeFile(homeDirectory+"/data/blocks/blocks/checkpoint", "damaged")
+	output := c.runMarrow(1, "backup backup --home", homeDirectory)
+	c.requireSubstrings(output.stdout, "checkpoint is missing or damaged")
+	c.runMarrow(1, "restore backup --verify-only")
+	c.requireSubstrings(c.runMarrow(0, "restore backup --home restored").stdout, "Damage:")
+	c.runMarrow(2, "restore backup")
 }

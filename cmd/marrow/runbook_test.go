@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"testing"
 )
 
 // runbookPreamble replaces the commands that need root, and avoids a copy of the program per node.
@@ -61,43 +60,4 @@ func (c *cluster) startInstalledNode(nodeIndex int, program string) {
 	}
 	c.nodes[nodeIndex], err = c.network.StartNode(nodeIndex, program, "node")
 	c.requireNoError(err)
-}
-
-// A mount point cannot be renamed, so the restore must keep the inodes of the home and of its data directory.
-func TestRunbookRestoreKeepsMountPointsAndOldFiles(t *testing.T) {
-	w := newWorkspace(t)
-	restore := strings.ReplaceAll(w.readRunbookBlocks("Restore")[0], "/var/lib/marrow", "home")
-	output := w.runScript(runbookPreamble, `systemctl() { :; }; marrow() { :; }
-		mkdir -p backup/data && echo backup | tee backup/file >backup/data/file
-		tar -czf home.tar.gz -C backup file && tar -cf data.tar -C backup data`, restore,
-		`echo later | tee home/file home/data/file >home/data/added
-		inodes=$(stat -c %i home home/data)`, restore,
-		`test "$(stat -c %i home home/data)" = "$inodes"
-		test ! -e home/data/added
-		cat home/file home/data/file home/old-*/file home/data/old-*/file home/data/old-*/added`)
-	w.requireEqual("contents", strings.Fields(output), "[backup backup later later later]")
-}
-
-func TestRunbookBackupAndRestoreFollowASymlinkedDataDirectory(t *testing.T) {
-	w := newWorkspace(t)
-	readBlock := func(heading string) string {
-		return strings.ReplaceAll(w.readRunbookBlocks(heading)[0], "/var/lib/marrow", "home")
-	}
-	output := w.runScript(runbookPreamble, `systemctl() { :; }; marrow() { :; }
-		mkdir -p home disk/blocks/snapshots disk/blocks/blocks && ln -s ../disk home/data
-		echo backup | tee disk/blocks/blocks/checkpoint >disk/blocks/blocks/journal`, readBlock("Backup"),
-		`echo later | tee disk/blocks/blocks/checkpoint >disk/blocks/blocks/journal`, readBlock("Restore"),
-		`readlink home/data
-		cat disk/blocks/blocks/checkpoint disk/blocks/blocks/journal`)
-	w.requireEqual("link and contents", strings.Fields(output), "[../disk backup backup]")
-}
-
-// A file system reuses the inode of a file that the node deletes during a backup, and tar then takes the two files for one.
-func TestRunbookBackupStoresNoHardLink(t *testing.T) {
-	w := newWorkspace(t)
-	output := w.runScript(runbookPreamble, `mkdir -p home/data/blocks/snapshots home/data/blocks/blocks
-		echo first >home/data/blocks/blocks/checkpoint && echo second >home/data/table && ln home/data/table home/data/journal`,
-		strings.ReplaceAll(w.readRunbookBlocks("Backup")[0], "/var/lib/marrow", "home"),
-		`tar -tvf data.tar | cut -c1 | sort -u`)
-	w.requireEqual("types of the entries", strings.Fields(output), "[- d]")
 }

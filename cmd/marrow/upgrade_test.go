@@ -104,13 +104,12 @@ func TestRollingUpgrade(t *testing.T) {
 
 	// Every third node is restored. Node 0 gets a disk from before the version changed.
 	isRestored := func(nodeIndex int) bool { return nodeIndex%3 == 0 }
-	runWithOwnArchives := func(nodeIndex int, block string) {
-		c.runRunbookBlock(nodeIndex, block, "home.tar", fmt.Sprint(nodeIndex, "-home.tar"), "data.tar", fmt.Sprint(nodeIndex, "-data.tar"))
+	runWithOwnBackup := func(nodeIndex int, block string) {
+		c.runRunbookBlock(nodeIndex, block, runbookBackupPath, fmt.Sprint("backup-", nodeIndex))
 	}
 	for nodeIndex := range c.nodes {
 		if isRestored(nodeIndex) {
-			// tar exits with code 1 if a file changes while it is read.
-			runWithOwnArchives(nodeIndex, `tar() { command tar "$@" || [ $? = 1 ]; }`+"\n"+c.readRunbookBlocks("Backup")[0])
+			runWithOwnBackup(nodeIndex, c.readRunbookBlocks("Backup")[0])
 		}
 	}
 	for nodeIndex := range slices.Backward(c.nodes) {
@@ -120,7 +119,7 @@ func TestRollingUpgrade(t *testing.T) {
 		}
 		c.runRunbookBlock(nodeIndex, c.readRunbookBlocks("A new release")[0])
 		if isRestored(nodeIndex) {
-			runWithOwnArchives(nodeIndex, c.readRunbookBlocks("Restore")[0])
+			runWithOwnBackup(nodeIndex, c.readRunbookBlocks("Restore")[0])
 		}
 	}
 

@@ -38,7 +38,8 @@ func NewRootCommand() *cobra.Command {
 		root.AddCommand(commands...)
 	}
 	addSection("Nodes", a.newDevnetCommand(), newNodeCommand(), a.newStatusCommand(), a.newKeysCommand(), a.newInitCommand(),
-		a.newGenesisCommand(), a.newArchiveCommand(), a.newConfirmIntactCommand())
+		a.newGenesisCommand(), a.newArchiveCommand(), a.newBackupCommand(), a.newRestoreCommand(),
+		a.newConfirmIntactCommand())
 	addSection("Payments", a.newTransferCommand(), a.newReceiptCommand(), a.newBalanceCommand(), a.newPayCommand(), a.newReturnCommand(),
 		a.newStatementCommand(), a.newWatchCommand(), a.newTxCommand())
 	addSection("Membership", a.newMemberCommand(), a.newAccountCommand(), a.newValidatorCommand(), a.newObserverCommand())
