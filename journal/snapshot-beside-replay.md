@@ -18,5 +18,8 @@ beside a download, so that a false snapshot cannot stop a node, had one piece in
 These are single runs. The pause alone gains nothing, since the source is then the limit and replay no longer helps. The probe now also starts for a short gap
 whose blocks are large, which this case did not need.
 
+With incarnations, the same case waits for an operator unless one validator is still registered, because all seven have rebooted. With a persistent digest store on the
+intact node, it takes 9.1, 9.6 and 9.1 s.
+
 **Not built.** Nodes could pass on the parts of a snapshot that they are still downloading. One source would then send it once, and not once per node. That matters
 when hundreds of nodes are restored beside a few intact ones. Today a node becomes a source only after it has installed the snapshot.
