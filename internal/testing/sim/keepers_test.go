@@ -236,8 +236,9 @@ func TestNoticesOfMissingIDsStopNoPayment(t *testing.T) {
 	t.Parallel()
 	s := NewScript(t, Config{})
 	s.WaitForBlocks(2, s.Hosts...)
-	for _, sender := range s.Hosts[:2] {
-		s.Deliver(sender, wire.KindIDNotice, new(resolver.Encoded(encodeFields(sender.View(), true))), s.Hosts...)
+	for _, sender := range s.Hosts[:3] {
+		notice := resolver.Encoded(encodeFields(sender.View(), true))
+		s.Deliver(sender, wire.KindIDNotice, &notice, s.ListOthers(sender)...)
 	}
 	s.settlePayments(s.Hosts[1], s.signInvoice("new"))
 }
