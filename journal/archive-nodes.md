@@ -18,6 +18,7 @@ delete the last copy, because no node knew what the others kept.
 | The default list is fixed at genesis | When the founders leave, members without a node lose their keepers, and cannot even register one. Simulated turnover found it. A list of one would also stay one. | A default list follows the set, through the same waiting list as a proposal. That deleted a special rule for networks that had outgrown their list. |
 | A node with its own archive may always prune into it | Five archive nodes with one bucket leave one copy. | A listed node also needs the quorum of stores. Other nodes prune into their archive as before. |
 | A disk's store ID is a random file | A node that is set up from another's backup would count as the same store for ever. | The ID is hashed with the transport key. |
+| The transport key says whether a node is an archive node | During a key replacement it runs with a key that is pending or unknown. It then pruned everything, and counted its own former attestation. Five at once lost blocks for good. A test of the runbook found it after the feature had landed. | Deleting needs proof: an unknown key deletes nothing, a pending successor has the duty already, and a disk that another key attests stays. |
 | A full archive node only stops attesting | Its journal still fills the disk, and the validator stops. | It withdraws its oldest group, waits until the ledger shows that, and deletes it only if the others still are a quorum. |
 | Attest from the first block on | Every young network, and every test, would have operations that nobody sent. | An empty range is attested only to retract, or for a waiting list. |
 

@@ -38,7 +38,9 @@ func NewClient(config Config) *Client { return &Client{config: config} }
 // Role is what the finalized state requires of the node.
 type Role struct {
 	HasArchiveNodes bool
-	// MustKeepHistory is set for an archive node, and for one that an enacted proposal has named.
+	// IsUnknown is set if no acting node has the transport key. The node may be an archive node between two keys.
+	IsUnknown bool
+	// MustKeepHistory is set for an archive node, for one of the next list, and for the pending successor of either.
 	MustKeepHistory bool
 	// MustKeepAllIDs is also set for a validator that looks up the IDs of every block that it approves.
 	MustKeepAllIDs bool
@@ -54,7 +56,14 @@ var NoRole = Role{Archived: interval.New(1, 0), Attested: interval.New(1, 0)}
 // GetRole does no I/O.
 func (c *Client) GetRole() Role {
 	registry, role := c.config.GetRegistry(), NoRole
-	if self, isListed := registry.FindNodeByKey(c.config.TransportKey); isListed {
+	self, isRegistered := registry.FindNodeByKey(c.config.TransportKey)
+	if _, isActing := registry.FindActingNode(self.ID); !isRegistered || !isActing {
+		role.IsUnknown = registry.Rules().HasArchiveNodes
+	} else {
+		// A pending successor usually runs on the disk of the validator that it replaces.
+		if holder := registry.FindDepositHolder(self.ID); holder != nil && registry.MustKeepHistory(holder.Index) {
+			self.ID = holder.Index
+		}
 		role.MustKeepHistory = registry.MustKeepHistory(self.ID)
 		if record := registry.FindArchiveRecord(self.ID); record != nil {
 			role.Attested = interval.New(record.FirstHeight, record.LastHeight)

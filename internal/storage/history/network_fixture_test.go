@@ -34,7 +34,8 @@ func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // clusterNode is a node of the member acme with a retention.
 type clusterNode struct {
 	*prunedNode
-	isDown bool
+	transportKey types.PublicKey
+	isDown       bool
 	// editReply, unless nil, changes the node's answers to queries.
 	editReply func(query, reply []byte) []byte
 	// queryCounts counts the node's own requests by kind.
@@ -69,8 +70,9 @@ func newArchiveCluster(t *testing.T, buckets ...*faultyBucket) *archiveCluster {
 		if index < len(buckets) {
 			n.bucket = buckets[index]
 		}
-		key := c.TransportKeys[index].PublicKey()
+		n.transportKey = c.TransportKeys[index].PublicKey()
 		n.editOptions = func(options *Options) {
+			key := n.transportKey
 			options.NodeKey, options.Network = key, archivenet.NewClient(archivenet.Config{
 				GetRegistry:  c.Ledger.Registry,
 				TransportKey: key,

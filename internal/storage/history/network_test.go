@@ -379,3 +379,27 @@ func FuzzAnswerQuery(f *testing.F) {
 		}
 	})
 }
+
+func TestArchiveNodeWithAnotherTransportKeyDeletesNothing(t *testing.T) {
+	t.Parallel()
+	c := newArchiveCluster(t, nil, nil, nil, newBucket())
+	c.advanceTo(chainLength)
+	replacement := c.NewRegistration("replacement", 0)
+	replacement.Kind, replacement.Node = types.OperationReplaceVoteKey, 1
+	c.AppendBlock(c.SignOperation(1, c.NextSlot(), replacement))
+	unknownKey, ordinaryKey := c.DeriveKey("unknown", 0).PublicKey(), c.nodes[ordinaryIndex].transportKey
+	for index, key := range []types.PublicKey{unknownKey, replacement.TransportKey, ordinaryKey, unknownKey} {
+		n := c.nodes[index]
+		if n.transportKey = key; index < 2 {
+			requireNoError(t, n.disk.Remove(n.joinPath(readBackName)))
+		}
+		n.reopenIndex()
+		if n.runUntilIdle(); n.Coverage().MissingIDHeight != 0 {
+			t.Errorf("node %d has coverage %+v, expected all IDs", index, n.Coverage())
+		}
+	}
+	c.requirePrunedHeights(0, 0, 0, pruned, 0, pruned, pruned, pruned)
+	if heights := interval.New(1, pruned); c.nodes[3].isArchived(heights) {
+		t.Errorf("node 3 may drop a run with the IDs of the heights %v, expected it to keep them", heights)
+	}
+}

@@ -28,6 +28,9 @@ func (x *environment) hasFreeSpace(reserveCount uint64) bool {
 
 // computePruningLimits also sets withdrawnHeight.
 func (x *Index) computePruningLimits() (limits pruningLimits) {
+	if x.remote.readBack.mayBeMisidentified() {
+		return limits
+	}
 	role, firstHeight := x.getRole(), x.source.PrunedHeight()+1
 	expiredHeight, hasArchive := x.source.ComputePrunableHeight(x.options.Retention), x.options.Archive != nil
 	var attestedHeight, withdrawnHeight uint64

@@ -7,9 +7,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/history/table"
 	"marlowe.example/marrow/internal/storage/recordlog"
@@ -30,18 +32,30 @@ type readBackState struct {
 	store    types.StoreID
 	isBucket bool
 	heights  interval.Set
+	// nodeKey is the transport key with which the node has last been an archive node.
+	nodeKey types.PublicKey
+}
+
+// getStoreID returns the ID that attestations name. A disk that is copied to another node becomes another store.
+func (s *readBackState) getStoreID() types.StoreID {
+	if s.isBucket {
+		return s.store
+	}
+	hash := types.HashInDomain("disk-store", &readBackState{store: s.store, nodeKey: s.nodeKey})
+	return types.StoreID(hash[:len(s.store)])
 }
 
 func (s *readBackState) Code(c *codec.Coder) {
 	c.Fixed(s.store[:])
 	c.Bool(&s.isBucket)
 	s.heights.Code(c)
+	c.Fixed(s.nodeKey[:])
 }
 
 // readBack is the task that finds out what an archive node may attest.
 type readBack struct {
 	*Index
-	isLoaded        bool
+	isLoaded        atomic.Bool
 	nextCheckHeight uint64
 	// stateMutex guards state, of which only the task writes, and isStoreReadable.
 	stateMutex      sync.Mutex
@@ -82,9 +96,10 @@ func (r *readBack) loadState() error {
 		return err
 	}
 	var stored readBackState
-	if r.isLoaded = true; err == nil && codec.Decode(encoded, &stored) == nil {
+	if err == nil && codec.Decode(encoded, &stored) == nil {
 		r.setState(stored, false)
 	}
+	r.isLoaded.Store(true)
 	return nil
 }
 
@@ -98,7 +113,7 @@ func (r *readBack) saveState(state readBackState) error {
 
 // checkStore starts again without any height if the store is another one.
 func (r *readBack) checkStore() (err error) {
-	current := readBackState{store: r.state.store, isBucket: r.attestsBucket()}
+	current := readBackState{store: r.state.store, isBucket: r.attestsBucket(), nodeKey: r.options.NodeKey}
 	if current.isBucket || r.state.isBucket || current.store == (types.StoreID{}) {
 		binary.BigEndian.PutUint64(current.store[:], r.drawRandom()|1)
 		binary.BigEndian.PutUint64(current.store[8:], r.drawRandom())
@@ -106,22 +121,23 @@ func (r *readBack) checkStore() (err error) {
 	if current.isBucket {
 		current.store, err = r.options.Archive.ReadStoreID(r.lifetime, current.store)
 	}
-	if isSame := current.store == r.state.store; err != nil || isSame {
+	if err != nil || (current.store == r.state.store && current.nodeKey == r.state.nodeKey) {
 		r.setState(r.state, err == nil)
 		return err
+	}
+	if current.store == r.state.store {
+		current.heights = r.state.heights
 	}
 	return r.saveState(current)
 }
 
 // runStep reads back one group, the newest first.
 func (r *readBack) runStep() (hasProgress bool, _ error) {
+	if !r.isLoaded.Load() {
+		return true, r.loadState()
+	}
 	if !r.getRole().MustKeepHistory {
 		return false, nil
-	}
-	if !r.isLoaded {
-		if err := r.loadState(); err != nil {
-			return false, err
-		}
 	}
 	if height := r.PeekCoverage().Height; height >= r.nextCheckHeight {
 		if err := r.checkStore(); err != nil {
@@ -179,10 +195,22 @@ func (x *Index) GetAttestation() (attestation types.ArchiveAttestation, canAttes
 	if len(heights) > 0 {
 		attested = heights[len(heights)-1]
 	}
-	if !state.isBucket {
-		// A data directory that is copied to another node becomes another store.
-		hash := types.HashInDomain("disk-store", &readBackState{store: state.store}, new(types.Hash(x.options.NodeKey)))
-		state.store = types.StoreID(hash[:len(state.store)])
+	attestation.FirstHeight, attestation.LastHeight, attestation.Store = attested.First, attested.Last, state.getStoreID()
+	return attestation, true
+}
+
+// mayBeMisidentified reports whether the node must delete nothing, because its transport key does not show
+// whether others rely on its copy: the ledger lacks the key, or another node attests the node's disk.
+func (r *readBack) mayBeMisidentified() bool {
+	if r.Index == nil || !r.getRole().HasArchiveNodes {
+		return false
 	}
-	return types.ArchiveAttestation{FirstHeight: attested.First, LastHeight: attested.Last, Store: state.store}, true
+	if !r.isLoaded.Load() || r.getRole().IsUnknown {
+		return true
+	}
+	r.stateMutex.Lock()
+	state := r.state
+	r.stateMutex.Unlock()
+	namesStore := func(record ledger.ArchiveRecord) bool { return record.Store == state.getStoreID() }
+	return state.nodeKey != r.options.NodeKey && slices.ContainsFunc(r.options.Network.ListAttestations(), namesStore)
 }

@@ -39,9 +39,11 @@ func (x *catalog) dropPrunedRuns() {
 }
 
 // isArchived reports whether the own member's ID runs have heights, and the archive or the archive
-// nodes all other IDs. It requires mutex.
+// nodes all other IDs. A node that is unknown may be one of those. It requires mutex.
 func (x *catalog) isArchived(heights interval.Range) bool {
-	return x.archived.Add(x.getRole().Archived).Covers(heights) && x.manifest.memberIDHeights.Covers(heights)
+	role := x.getRole()
+	isElsewhere := !role.IsUnknown && x.archived.Add(role.Archived).Covers(heights)
+	return isElsewhere && x.manifest.memberIDHeights.Covers(heights)
 }
 
 // getLastGroupEnd returns the last height of the last group that ends at or before height, or 0.
