@@ -198,7 +198,7 @@ func (s *scenario) injectFaults() {
 func (s *scenario) checkOutcome() {
 	if s.turnover != nil {
 		isOver := func() bool { return s.turnover.isDone || s.waitsPermanently() }
-		if !s.RunUntil(turnoverTimeout, isOver) && !s.hasRequestWithoutKeepers() {
+		if !s.RunUntil(turnoverTimeout, isOver) && !s.hasRequestWithoutKeepers() && !s.turnover.lacksBudget {
 			s.reportViolation(PropertyConvergence, "the founders were not replaced within %v%v", turnoverTimeout, (*hostSummary)(s.Cluster))
 		}
 	}

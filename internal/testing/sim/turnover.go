@@ -18,6 +18,8 @@ type turnover struct {
 	*scenario
 	remaining []types.NodeID
 	isDone    bool
+	// lacksBudget is set while the fault budget allows no replacement, for example because every key is paired.
+	lacksBudget bool
 }
 
 func (s *scenario) startTurnover() *turnover {
@@ -44,7 +46,8 @@ func (t *turnover) replaceNext() {
 	var index int
 	t.callWhen(func() bool {
 		index = slices.IndexFunc(t.remaining, t.tryReserveBudget)
-		return index >= 0
+		t.lacksBudget = index < 0
+		return !t.lacksBudget
 	}, func() {
 		founder := t.remaining[index]
 		t.remaining = slices.Delete(t.remaining, index, index+1)
