@@ -64,6 +64,7 @@ Wrong guesses of the harness, each found by a seed:
 | Two copies of one disk kept one ID, and peers asked only one to sign. | Each forces a swap when it sees the other. |
 | A validator that connected during a view never got its proposal. | The leader repeats it for one slot. Without that limit, a flapping link broke promise 4. |
 | Leaders alternated with a mass restart that could not succeed. | Only if silent validators can fail the majority permit, and not the mass restart. |
+| A leader that had just caught up counted no failed views, and kept waiting for a silent registered validator. | It derives the count from its proofs. |
 | A paired key that is a quorum alone signed before it had heard its other host. | It waits one slot. |
 
 Treating a primary that only relays reach as impaired was tried, and reverted: it broke two failover tests.

@@ -231,7 +231,7 @@ func (e *Engine) advance() {
 		e.finishMessage(message)
 	}
 	e.advanceRole()
-	if proposal := e.leader.advance(e.canPropose(), e.pacemaker.CountFailedViews(), e.pending.hasHigherProof); proposal != nil {
+	if proposal := e.leader.advance(e.canPropose(), e.status.Content().CountFailedViews(), e.pending.hasHigherProof); proposal != nil {
 		e.acceptProposal(e.Peers.SelfPeer(), proposal)
 	}
 	e.performVoterActions(e.voter.Advance(e.buildVoterInput(), proposedBlocks{e.slots}))

@@ -135,3 +135,20 @@ func TestRegistrationEndsItsEra(t *testing.T) {
 		}
 	}
 }
+
+// A leader that has just caught up has not seen the failed views, and would wait for a silent registered validator.
+func TestRestartedLeaderCountsEarlierFailedViews(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(5)})
+	leader := s.Hosts[0]
+	s.DropLeaderMessages()
+	s.rebootAsCandidates(s.Hosts[1])
+	view := s.FindViewLedBy(leader, leader.View()+4)
+	leader.Kill()
+	s.dropTimeoutsFrom(view)
+	s.WaitForView(view, s.Hosts[1:]...)
+	leader.Start()
+	s.WaitWithin(finalityTarget, "proposal", func() bool { return s.getLatestProposal().View == view })
+	if kind := s.getLatestProposal().Kind; kind != types.PermitMajority {
+		t.Errorf("the proposal has permit kind %v, expected majority", kind)
+	}
+}

@@ -281,8 +281,5 @@ func (p *Pacemaker) GetTimeoutReason() string {
 	return p.view.timeout.reason
 }
 
-// CountFailedViews returns the number of views that have ended since the last finalized block.
-func (p *Pacemaker) CountFailedViews() int { return p.history.failedViewCount }
-
 // CountTimeouts returns the number of views that the validator has timed out.
 func (p *Pacemaker) CountTimeouts() uint64 { return p.timeoutCount }

@@ -87,6 +87,9 @@ func (s *Status) GetView() types.View {
 	return view
 }
 
+// CountFailedViews returns the number of views that have ended since the last finalized block.
+func (s *Status) CountFailedViews() int { return int(s.GetView() - s.Finality.getProvenView()) }
+
 // MaxCollectors bounds Proposal.Collectors.
 const MaxCollectors = 3
 
