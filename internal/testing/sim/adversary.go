@@ -58,7 +58,8 @@ const (
 
 	behaviorCount = iota
 	// leaderBehaviors replace the proposals of the host's replica.
-	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs | ForgeTransfers | VaryPermits
+	leaderBehaviors = Equivocate | ProposeOldSource | CensorEvidence | ForgePermits | DelayProofs |
+		ForgeTransfers | VaryPermits
 )
 
 var blockDataKinds = []wire.Kind{

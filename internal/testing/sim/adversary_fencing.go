@@ -28,12 +28,16 @@ func (a *adversary) buildNotice() []byte {
 	for range drawElement(a.random, 0, 0, 1, 4) {
 		notice.ConfirmedEntries = append(notice.ConfirmedEntries, a.drawIncarnation())
 	}
-	requested := types.Incarnation{ID: drawElement(a.random, notice.ID, a.drawIncarnation()), IsPersistent: c.drawBool(0.5)}
-	if validator := c.Registry().FindValidator(a.peer.Node); validator != nil && !requested.ID.IsZero() && c.drawBool(0.7) {
+	requested := types.Incarnation{
+		ID: drawElement(a.random, notice.ID, a.drawIncarnation()), IsPersistent: c.drawBool(0.5),
+	}
+	validator := c.Registry().FindValidator(a.peer.Node)
+	if validator != nil && !requested.ID.IsZero() && c.drawBool(0.7) {
 		node := drawElement(a.random, a.peer.Node, a.peer.Node, a.drawNode())
 		height := drawElement(a.random, c.Height(), c.Height(), a.random.Uint64N(c.Height()+3))
 		transaction := types.Transaction{
-			Member: testnet.FormatMemberName(int(node) % len(c.MemberKeys)), Expiry: c.Genesis.SlotEnd(c.Registry().Slot + 8),
+			Member:    testnet.FormatMemberName(int(node) % len(c.MemberKeys)),
+			Expiry:    c.Genesis.SlotEnd(c.Registry().Slot + 8),
 			Operation: types.NewIncarnationRegistration(node, requested, height),
 		}
 		notice.Registration = testnet.Must(transaction.Sign(c.GenesisHash, c.TransportKeys[a.peer.Node]))

@@ -78,7 +78,8 @@ func (c *Cluster) ForgePermit(proposal *protocol.Proposal) *protocol.Proof {
 	for _, validator := range c.Registry().Set.Validators() {
 		signature.Signers.Add(validator.Index)
 	}
-	return &protocol.Proof{Justification: proposal.Justification, Permit: &protocol.Permit{Aggregate: types.Aggregate{Link: link, Multisignature: signature}}}
+	permit := &protocol.Permit{Aggregate: types.Aggregate{Link: link, Multisignature: signature}}
+	return &protocol.Proof{Justification: proposal.Justification, Permit: permit}
 }
 
 // RemoveLastCertificate returns the proof of the previous checkpoint on the same block.

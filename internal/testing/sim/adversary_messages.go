@@ -64,7 +64,9 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 	case wire.KindIDNotice:
 		return encodeFields(a.turn.View, a.random.IntN(2) == 0)
 	case wire.KindIncarnation:
-		identity := signer.Identity{ID: types.IncarnationID{byte(a.random.Uint32())}, IsMarkedStandby: a.random.IntN(2) == 0}
+		identity := signer.Identity{
+			ID: types.IncarnationID{byte(a.random.Uint32())}, IsMarkedStandby: a.random.IntN(2) == 0,
+		}
 		return codec.Encode(&fencing.Notice{Identity: identity, IsImpaired: a.random.IntN(2) == 0})
 	case wire.KindForkSuspicion:
 		return encodeFields(a.random.IntN(2) == 0)

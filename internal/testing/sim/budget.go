@@ -65,7 +65,8 @@ func (c *Cluster) listFaulty() types.Bitmap {
 // hasOnlyHonestKeys is the part of conditions B and C that concerns no stake. An upgraded network
 // does not meet it, because its backups can be from eras that are only as safe as version 4.
 func (c *Cluster) hasOnlyHonestKeys() bool {
-	return len(c.config.Byzantine) == 0 && len(c.untrustedKeys) == 0 && c.Genesis.ProtocolVersion().Rules().HasIncarnations
+	return len(c.config.Byzantine) == 0 && len(c.untrustedKeys) == 0 &&
+		c.Genesis.ProtocolVersion().Rules().HasIncarnations
 }
 
 // meetsSafetyCondition reports whether condition A, B or C of claim 1 holds with faulty under bounds.

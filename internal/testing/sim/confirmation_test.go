@@ -56,7 +56,9 @@ func TestConfirmationOutlastsTheRegistrationOfAnEndedIncarnation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{})
 			rebootHosts([]*Host{s.Hosts[rebootedIndex]})
-			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
+			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool {
+				return s.getLatestProposal().Header.EndsEra
+			})
 			undo := s.DropFinalizingVotes()
 			s.WaitForProof(s.getLatestProposal().View, StepPermitF)
 			s.RunFor(ReactionTime)
@@ -148,7 +150,8 @@ func TestMonitorReportsARequiredWait(t *testing.T) {
 	rebootHosts(s.Hosts)
 	s.RunFor(20 * Slot)
 	if len(s.Violations) != 1 || s.Violations[0].Property != PropertyNoRequiredWait || s.LongestRequiredWait < 18*Slot {
-		t.Errorf("violations are %v after a wait of %v, expected only a required wait of 18 slots", s.Violations, s.LongestRequiredWait)
+		t.Errorf("violations are %v after a wait of %v, expected only a required wait of 18 slots", s.Violations,
+			s.LongestRequiredWait)
 	}
 	s.Violations = nil
 }

@@ -25,7 +25,8 @@ func (h *Host) hasProperRole() bool {
 	}
 	active := h.cluster.listHosts(func(other *Host) bool { return other.Node == h.Node && other.HasRole(peers.RoleActive) })
 	// A falsely confirmed host stays active beside the registered one.
-	return (len(active) == 1 || h.cluster.untrustedKeys.Has(h.Node)) && (slices.Contains(active, h) || h.HasRole(peers.RoleStandby))
+	return (len(active) == 1 || h.cluster.untrustedKeys.Has(h.Node)) &&
+		(slices.Contains(active, h) || h.HasRole(peers.RoleStandby))
 }
 
 // checkCatchUp finds a host that is stuck while the others finalize without it.
@@ -52,7 +53,8 @@ func (c *Cluster) checkConvergenceUntil(isExcused func() bool) {
 			(h.Height() < height || h.lacksAvailableBlock() || h.lacksAvailableIDs() ||
 				h.lacksArchivableBlock() || !h.hasProperRole())
 	}
-	for !c.history.hasFork && !isExcused() && (slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {
+	for !c.history.hasFork && !isExcused() &&
+		(slices.ContainsFunc(c.Hosts, isBehind) || c.hasPendingRequest() || c.hasPendingPenalty()) {
 		if c.RunFor(tickInterval); c.Elapsed() > deadline {
 			c.reportViolation(PropertyConvergence, "not reached within %v; pending request %t, pending penalty %t%v",
 				convergenceTimeout, c.hasPendingRequest(), c.hasPendingPenalty(), (*hostSummary)(c))

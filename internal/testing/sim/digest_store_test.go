@@ -50,18 +50,23 @@ func TestTwoCopiesDoNotShareAnIncarnation(t *testing.T) {
 }
 
 func TestValidatorContinuesWithoutItsStore(t *testing.T) {
-	for name, outage := range map[string]Outage{"refused": OutageRefuses, "lost replies": OutageLosesReplies, "late writes": OutageDelaysWrites} {
+	for name, outage := range map[string]Outage{
+		"refused": OutageRefuses, "lost replies": OutageLosesReplies, "late writes": OutageDelaysWrites,
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{Stakes: []uint64{15, 30, 25, 30}, PersistentKeys: listKeys(4)})
 			h := s.Hosts[0]
 			s.Hosts[3].CutPower() // The quorum then needs the validator.
 			h.PersistentStore.Outage = outage
 			s.requireSteadyFinality()
-			if report := h.Replica().Consensus.BuildReport(); report.Role != peers.RoleActive || report.Fencing.StoreError == "" {
+			report := h.Replica().Consensus.BuildReport()
+			if report.Role != peers.RoleActive || report.Fencing.StoreError == "" {
 				t.Fatalf("the report is %+v, expected an active process with a store error", report)
 			}
 			h.PersistentStore.Outage = OutageNone
-			s.WaitWithin(16*Slot, "return to the store", func() bool { return s.Registry().Validators[0].Incarnation.IsPersistent })
+			s.WaitWithin(16*Slot, "return to the store", func() bool {
+				return s.Registry().Validators[0].Incarnation.IsPersistent
+			})
 			s.WaitForBlocks(1, h)
 			rebootHosts(s.Hosts[:3])
 			s.requireFinalityWithin(finalityTarget)

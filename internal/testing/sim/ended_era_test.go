@@ -113,7 +113,8 @@ func TestOnlyOneHostOfANewVoteKeyIsRegistered(t *testing.T) {
 				s.WaitForView(types.FirstView(1), s.Hosts...)
 				s.Isolate(s.Hosts[len(stakes)-1], pair[0])
 				s.RunFor(10 * Slot)
-				if s.requireFinalityWithin(finalityDeadline); pair[0].HasRole(peers.RoleActive) == pair[1].HasRole(peers.RoleActive) {
+				s.requireFinalityWithin(finalityDeadline)
+				if pair[0].HasRole(peers.RoleActive) == pair[1].HasRole(peers.RoleActive) {
 					t.Errorf("expected exactly one active host of the new key%v", (*hostSummary)(s.Cluster))
 				}
 			})

@@ -148,7 +148,8 @@ func TestColdSecondHostsOf60PercentCauseNoForkAndNoPenalty(t *testing.T) {
 		heal()
 		s.CheckConvergence()
 		if s.RunFor(penaltyDeadline); len(s.history.penalties) > 0 {
-			t.Errorf("%d validators beside the second hosts: penalties are %v, expected none", otherCount, s.history.penalties)
+			t.Errorf("%d validators beside the second hosts: penalties are %v, expected none", otherCount,
+				s.history.penalties)
 		}
 	}
 }
@@ -297,7 +298,9 @@ func TestStandbyTakesOverWithinTheDeadline(t *testing.T) {
 func TestStandbyDoesNotReplaceAWorkingPrimary(t *testing.T) {
 	s := startScript(t, Config{})
 	primary, standby := s.Hosts[0], s.startStandbys(0)[0]
-	for _, fault := range []func(){func() { rebootHosts([]*Host{standby}) }, func() { s.resetLink(s.Hosts[:1], s.Hosts[4:]) }} {
+	for _, fault := range []func(){
+		func() { rebootHosts([]*Host{standby}) }, func() { s.resetLink(s.Hosts[:1], s.Hosts[4:]) },
+	} {
 		fault()
 		if s.RunUntil(16*Slot, func() bool { return !primary.HasRole(peers.RoleActive) }) {
 			t.Fatalf("the primary has lost its registration%v", (*hostSummary)(s.Cluster))

@@ -42,7 +42,8 @@ func (c *Cluster) InstallNewestVersion() {
 	}
 }
 
-// failStores makes the digest stores of one host or of many slow, unreachable or empty. None of that is a fault of claim 1.
+// failStores makes the digest stores of one host or of many slow, unreachable or empty.
+// None of that is a fault of claim 1.
 func (s *scenario) failStores(h *Host) {
 	kind := s.random.IntN(4)
 	for _, h := range drawElement(s.random, []*Host{h}, s.drawHosts(0.7)) {
@@ -64,7 +65,8 @@ func (s *scenario) failStores(h *Host) {
 	}
 }
 
-// rollBackStore later returns the store of h to its present state, with or without the disk, as a snapshot of memory would.
+// rollBackStore later returns the store of h to its present state, with or without the disk, as a snapshot of memory
+// would.
 func (s *scenario) rollBackStore(h *Host) {
 	backup, rollBack := h.TakeBackup(), h.TakeStoreBackup()
 	s.scheduleRepair(func() {

@@ -41,7 +41,8 @@ func newHistory(network *testnet.Network) history {
 	balances, registry, err := state.Balances(accounts)
 	return history{
 		hashes: []types.Hash{new(network.Genesis.Header()).Hash()}, balances: [][]uint64{testnet.Must(balances, err)}, accounts: accounts, registry: registry,
-		turns: []schedule.Turn{{Schedule: schedule.New(network.DrawSeed, registry)}}, sets: map[uint64][]*types.ValidatorSet{0: {registry.Set}},
+		turns:          []schedule.Turn{{Schedule: schedule.New(network.DrawSeed, registry)}},
+		sets:           map[uint64][]*types.ValidatorSet{0: {registry.Set}},
 		outcomeHeights: map[types.IDDigest]uint64{}, usedIDs: map[types.IDDigest]bool{}, correctHashes: map[uint64]types.Hash{},
 	}
 }

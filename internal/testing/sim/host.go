@@ -47,7 +47,8 @@ type Host struct {
 	isRolledBack bool
 	restoreCount int
 	// incarnation is the last one that a process has had, since incarnationAt on the clock of livenessMonitor.
-	// mayLoseIncarnation says that a fault can have ended it. swappedIncarnation has made the last swap since that fault.
+	// mayLoseIncarnation says that a fault can have ended it.
+	// swappedIncarnation has made the last swap since that fault.
 	incarnation, swappedIncarnation types.IncarnationID
 	incarnationAt                   time.Duration
 	mayLoseIncarnation              bool

@@ -106,7 +106,9 @@ func (h *Host) recordIncarnationFault() {
 
 func (h *Host) sharesStore() bool {
 	return h.PersistentStore != nil &&
-		slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool { return other != h && other.PersistentStore == h.PersistentStore })
+		slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool {
+			return other != h && other.PersistentStore == h.PersistentStore
+		})
 }
 
 // checkApproval applies rules 11, 13 and 14 to an approval of a correct process, which identity has signed.
@@ -117,7 +119,8 @@ func (c *Cluster) checkApproval(h *Host, signed subject, identity signer.Identit
 	}
 	for _, earlier := range c.signatures.linksByIncarnation[identity.ID] {
 		if types.FindConflict(earlier, signed.link) != types.NoConflict && !c.untrustedKeys.Has(h.Node) {
-			c.reportViolation(PropertyIncarnation, "incarnation %v of %v approved %v after %v", identity.ID, h, signed.link, earlier)
+			c.reportViolation(PropertyIncarnation, "incarnation %v of %v approved %v after %v", identity.ID, h,
+				signed.link, earlier)
 		}
 	}
 	c.signatures.linksByIncarnation[identity.ID] = append(c.signatures.linksByIncarnation[identity.ID], signed.link)
@@ -133,7 +136,8 @@ func (c *Cluster) checkApproval(h *Host, signed subject, identity signer.Identit
 			h, signed.link, identity.ID, entry)
 	case !signed.isCandidate:
 	case signed.terms.Kind == types.PermitOrdinary || (isListKnown && !slices.Contains(list, identity.ID)):
-		c.reportViolation(PropertyFence, "%v approved %v as a candidate, and the list lacks %v", h, signed.link, identity.ID)
+		c.reportViolation(PropertyFence, "%v approved %v as a candidate, and the list lacks %v", h, signed.link,
+			identity.ID)
 	case signed.terms.Kind == types.PermitMassRestart && identity.IsMarkedStandby:
 		c.reportViolation(PropertyFence, "%v approved the mass restart %v as a standby", h, signed.link)
 	}

@@ -75,8 +75,9 @@ func (h *Host) isPassiveInstance() bool {
 }
 
 func (h *Host) isHealthy() bool {
-	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.getStore().Delay == 0 && h.process.storeDelayEndsAt <= h.cluster.Elapsed() &&
-		h.Limits == h.cluster.config.Limits && h.ClockOffset.Abs() <= maxClockError
+	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.getStore().Delay == 0 &&
+		h.process.storeDelayEndsAt <= h.cluster.Elapsed() && h.Limits == h.cluster.config.Limits &&
+		h.ClockOffset.Abs() <= maxClockError
 }
 
 func (c *Cluster) checkLiveness() {
@@ -212,7 +213,8 @@ func (c *Cluster) hasClique(since time.Duration, condition eraCondition, require
 		}
 		for index, next := range candidates {
 			others := slices.Delete(slices.Clone(candidates), index, index+1)
-			if linked := slices.DeleteFunc(slices.Clone(others), func(other types.NodeID) bool { return !isLinked(next, other) }); len(linked) < len(others) {
+			isUnlinked := func(other types.NodeID) bool { return !isLinked(next, other) }
+			if linked := slices.DeleteFunc(slices.Clone(others), isUnlinked); len(linked) < len(others) {
 				return search(clique.Union(types.NewBitmap(next)), linked) || search(clique, others)
 			}
 		}
@@ -220,7 +222,8 @@ func (c *Cluster) hasClique(since time.Duration, condition eraCondition, require
 	}
 	var candidates []types.NodeID
 	for key := range types.NodeID(len(c.Signers)) {
-		if isLinked(key, key) && !slices.ContainsFunc(requiredHosts, func(h *Host) bool { return !h.process.listLinkedKeys(since).Has(key) }) {
+		lacksLink := func(h *Host) bool { return !h.process.listLinkedKeys(since).Has(key) }
+		if isLinked(key, key) && !slices.ContainsFunc(requiredHosts, lacksLink) {
 			candidates = append(candidates, key)
 		}
 	}

@@ -35,7 +35,8 @@ func (c *Cluster) canPermit(set *types.ValidatorSet, nodes types.Bitmap, since t
 	}
 	entries := c.incarnations.entries[set.Era()]
 	var registered, unmarked, signers types.Bitmap
-	for _, h := range c.listHosts(func(h *Host) bool { return nodes.Has(h.Node) && h.IsRunning() && h.incarnationAt <= since }) {
+	isSigner := func(h *Host) bool { return nodes.Has(h.Node) && h.IsRunning() && h.incarnationAt <= since }
+	for _, h := range c.listHosts(isSigner) {
 		if h.isRegisteredSince(entries, since) {
 			registered.Add(h.Node)
 		}

@@ -162,9 +162,12 @@ func TestFoundersWithDiskImagesWait(t *testing.T) {
 	}
 }
 
-// Validator 3 has kept its incarnation, and stopped before the later validator joined. It has the messages of a power cut.
+// Validator 3 has kept its incarnation, and stopped before the later validator joined.
+// It has the messages of a power cut.
 func TestRestoredFoundersBesideALaggingOneDoNotFork(t *testing.T) {
-	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) { restoreFoundersBesideALaggingOne(t, false) })
+	knownissue.ExpectFailure(t, restoredFoundersIssue, "promise 1, agreement", func(t *testing.T) {
+		restoreFoundersBesideALaggingOne(t, false)
+	})
 }
 
 func TestRestoredFoundersBesideALaggingOneWaitWithoutMassRestarts(t *testing.T) {
@@ -174,7 +177,9 @@ func TestRestoredFoundersBesideALaggingOneWaitWithoutMassRestarts(t *testing.T) 
 func restoreFoundersBesideALaggingOne(t *testing.T, disablesMassRestart bool) {
 	s := startScript(t, Config{DisablesMassRestart: disablesMassRestart})
 	s.Hosts[3].Kill()
-	restores := []func(){planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1]), planHomeRestore(s.Hosts[2]), s.Hosts[3].Start}
+	restores := []func(){
+		planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1]), planHomeRestore(s.Hosts[2]), s.Hosts[3].Start,
+	}
 	s.addValidator(0, 10).CutPower()
 	s.allowRequiredWaits()
 	for _, restore := range restores {

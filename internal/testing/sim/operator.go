@@ -82,7 +82,8 @@ func (p *process) recordConfirmationAttempt() {
 
 // hasConfirmationAttemptsSince reports whether the operator has tried to confirm the disk from since on.
 func (h *Host) hasConfirmationAttemptsSince(since time.Duration) bool {
-	return h.IsRunning() && h.canAttemptConfirmation() && h.process.confirmationAttemptedAt > h.cluster.liveness.finalizedAt &&
+	return h.IsRunning() && h.canAttemptConfirmation() &&
+		h.process.confirmationAttemptedAt > h.cluster.liveness.finalizedAt &&
 		h.process.confirmationAttemptedAt <= since
 }
 

@@ -155,7 +155,9 @@ func TestConfirmationBesideARunningPrimaryForks(t *testing.T) {
 
 // The second host has the messages of a power cut of 70%, after which it must resume.
 func TestUnmarkedSecondHostOfAQuorumDoesNotFork(t *testing.T) {
-	knownissue.ExpectFailure(t, pairsIssue, "promise 1, agreement", func(t *testing.T) { startColdHostOfAQuorum(t, false) })
+	knownissue.ExpectFailure(t, pairsIssue, "promise 1, agreement", func(t *testing.T) {
+		startColdHostOfAQuorum(t, false)
+	})
 }
 
 func TestUnmarkedSecondHostOfAQuorumWaitsWithoutMassRestarts(t *testing.T) {

@@ -11,7 +11,9 @@ import (
 const massRestartPercent = 95
 
 // meetsThresholds is the table of rule 13, written apart from the replica's. signers include registered.
-func (c *Cluster) meetsThresholds(set *types.ValidatorSet, kind types.PermitKind, registered, signers types.Bitmap) bool {
+func (c *Cluster) meetsThresholds(
+	set *types.ValidatorSet, kind types.PermitKind, registered, signers types.Bitmap,
+) bool {
 	total, registeredStake, stake := set.TotalStake(), set.SumStake(registered), set.SumStake(signers)
 	switch kind {
 	case types.PermitOrdinary:
@@ -74,7 +76,9 @@ func (c *Cluster) aggregatePermit(link types.Link, terms types.PermitTerms) *pro
 
 // aggregateApprovals returns the recorded approvals of the members of set, whether or not they are a permit.
 // It returns nil if none is registered.
-func (c *Cluster) aggregateApprovals(set *types.ValidatorSet, link types.Link, terms types.PermitTerms) *protocol.Permit {
+func (c *Cluster) aggregateApprovals(
+	set *types.ValidatorSet, link types.Link, terms types.PermitTerms,
+) *protocol.Permit {
 	aggregate := func(signers types.Bitmap, isCandidate bool) *types.Multisignature {
 		members := slices.Collect(signers.Intersect(set.Indexes()).All())
 		if len(members) == 0 {
@@ -88,6 +92,7 @@ func (c *Cluster) aggregateApprovals(set *types.ValidatorSet, link types.Link, t
 		return nil
 	}
 	return &protocol.Permit{
-		Aggregate: types.Aggregate{Link: link, Multisignature: *signature}, Terms: terms, Candidates: aggregate(candidates, true),
+		Aggregate: types.Aggregate{Link: link, Multisignature: *signature}, Terms: terms,
+		Candidates: aggregate(candidates, true),
 	}
 }

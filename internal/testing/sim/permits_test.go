@@ -12,7 +12,9 @@ import (
 )
 
 // proposeChildWithTerms is like ProposeChild for a permit of kind, whose list has the unregistered recipients.
-func (s *Script) proposeChildWithTerms(leader *Host, variant int, kind types.PermitKind, recipients ...*Host) *protocol.Proposal {
+func (s *Script) proposeChildWithTerms(
+	leader *Host, variant int, kind types.PermitKind, recipients ...*Host,
+) *protocol.Proposal {
 	s.t.Helper()
 	candidates := slices.DeleteFunc(slices.Clone(recipients), func(h *Host) bool { return h.HasRole(peers.RoleActive) })
 	proposal := leader.SignTerms(s.buildChild(leader, variant, recipients...), kind, candidates...)
@@ -69,12 +71,14 @@ func TestValidatorsVoteOnlyOnApprovalsThatMeetTheirThresholds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, byzantine := stopAtByzantineView(t, []uint64{
-				10, test.registered, test.candidates / 2, (test.candidates + 1) / 2, 90 - test.registered - test.candidates,
+				10, test.registered, test.candidates / 2, (test.candidates + 1) / 2,
+				90 - test.registered - test.candidates,
 			})
 			s.rebootAsCandidates(s.Hosts[2:4]...)
 			proposal := s.proposeChildWithTerms(byzantine, 0, test.kind, s.Hosts[1:4]...)
 			s.announceApprovals(proposal, s.Hosts[1])
-			if hasVoted := s.signatures.signers[newSubject(domainVote, proposal.NextLink(proposal.View))].Has(1); hasVoted != test.isPermit {
+			hasVoted := s.signatures.signers[newSubject(domainVote, proposal.NextLink(proposal.View))].Has(1)
+			if hasVoted != test.isPermit {
 				t.Errorf("validator 1 has voted: %t, expected %t", hasVoted, test.isPermit)
 			}
 		})
@@ -101,7 +105,8 @@ func TestRestoredValidatorDoesNotApproveAnEarlierList(t *testing.T) {
 	second := s.buildChild(byzantine, 1, victim)
 	second.Kind, second.Candidates = first.Kind, first.Candidates
 	byzantine.signProposal(second)
-	if s.Deliver(byzantine, wire.KindProposal, second, victim); !victim.Replica().Chain.HasExecutedBlock(second.Header.Hash()) {
+	s.Deliver(byzantine, wire.KindProposal, second, victim)
+	if !victim.Replica().Chain.HasExecutedBlock(second.Header.Hash()) {
 		t.Fatal("the victim lacks the second block, so the list was not what stopped it")
 	}
 	if countApprovers(second) != 0 {
@@ -118,10 +123,14 @@ func TestRegisteredApprovalsDoNotCountUnderALaterList(t *testing.T) {
 	later, link := byzantine.SignTerms(earlier, types.PermitMajority, candidate), earlier.NextLink(earlier.View)
 	terms := later.ComputeTerms()
 	permit := &protocol.Permit{
-		Aggregate: types.Aggregate{Link: link, Multisignature: s.SignMessage(earlier.ComputeTerms().BuildApprovalMessage(s.GenesisHash, link, false), 0, 1)},
-		Terms:     terms, Candidates: new(s.SignMessage(terms.BuildApprovalMessage(s.GenesisHash, link, true), 2)),
+		Aggregate: types.Aggregate{
+			Link:           link,
+			Multisignature: s.SignMessage(earlier.ComputeTerms().BuildApprovalMessage(s.GenesisHash, link, false), 0, 1),
+		},
+		Terms: terms, Candidates: new(s.SignMessage(terms.BuildApprovalMessage(s.GenesisHash, link, true), 2)),
 	}
-	s.Deliver(byzantine, wire.KindAnnouncement, &protocol.Proof{Justification: earlier.Justification, Permit: permit}, registered)
+	s.Deliver(byzantine, wire.KindAnnouncement, &protocol.Proof{Justification: earlier.Justification, Permit: permit},
+		registered)
 }
 
 // The registration and a conflicting block of the old registry would otherwise share a round.

@@ -114,7 +114,8 @@ func TestPowerCutWithPersistentStoresNeedsOnly70Percent(t *testing.T) {
 			}
 			p.cutPower(hosts, restored, destroyed)
 			if present := p.computeShare(p.present); present > 0.72 || present-p.computeShare(restored) > 0.6 {
-				t.Fatalf("%.3f of the stake is back and %.3f restored, expected 0.70 and 0.18", present, p.computeShare(restored))
+				t.Fatalf("%.3f of the stake is back and %.3f restored, expected 0.70 and 0.18", present,
+					p.computeShare(restored))
 			}
 			p.requireRecovery()
 		})
@@ -144,10 +145,11 @@ func TestRebootOfHalfWaitsForTheAbsentValidators(t *testing.T) {
 // Promise 5 asks for finality here. The two nodes cannot tell this run from one in which they were
 // restored and the others hold later blocks, where promise 1 forbids it.
 func TestRebootedQuorumFinalizesWithoutTheOtherValidators(t *testing.T) {
-	knownissue.ExpectFailure(t, "Without enough registered stake, finality waits.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: []uint64{45, 40, 5, 5, 5}})
-		applyToHosts(s.Hosts, (*Host).CutPower)
-		rebootHosts(s.Hosts[:2])
-		s.requireFinalityWithin(finalityDeadline)
-	})
+	knownissue.ExpectFailure(t, "Without enough registered stake, finality waits.", "no finality within",
+		func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{45, 40, 5, 5, 5}})
+			applyToHosts(s.Hosts, (*Host).CutPower)
+			rebootHosts(s.Hosts[:2])
+			s.requireFinalityWithin(finalityDeadline)
+		})
 }

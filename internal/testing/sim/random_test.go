@@ -105,8 +105,10 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, ModeWithin, 160, "crash_between_effects", "power_loss", "restore", "fault_after_permit", "pair", "cut", "clock_jump",
 		"era", "snapshot_sync", "byzantine_view", "offense_shown", "offense_after_flood",
 		"full_turnover", "empty_disk_after_turnover", "entry_transfer", "entry_penalty", "entry_payout",
-		"repeated_id", "pruned_id", "archived_receipt", "peer_lookup", "unknown_history", "third_restored", "quorum_restored", "former_founder_restored", "disk_confirmed",
-		"permit_majority", "permit_mass_restart", "required_wait", "false_confirmation", "store_slow", "store_down", "store_emptied", "store_rolled_back", "upgrade")
+		"repeated_id", "pruned_id", "archived_receipt", "peer_lookup", "unknown_history", "third_restored",
+		"quorum_restored", "former_founder_restored", "disk_confirmed",
+		"permit_majority", "permit_mass_restart", "required_wait", "false_confirmation", "store_slow", "store_down",
+		"store_emptied", "store_rolled_back", "upgrade")
 }
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }

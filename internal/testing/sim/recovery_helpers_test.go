@@ -41,7 +41,8 @@ func (s *Script) requireNoSignatureFor(duration time.Duration, hosts ...*Host) {
 func (s *Script) requireNoPermitFor(duration time.Duration) {
 	s.t.Helper()
 	s.allowRequiredWaits()
-	if count := len(s.signatures.permitted); s.RunUntil(duration, func() bool { return len(s.signatures.permitted) > count }) {
+	count := len(s.signatures.permitted)
+	if s.RunUntil(duration, func() bool { return len(s.signatures.permitted) > count }) {
 		s.t.Fatalf("%v has a permit, expected none%v", s.signatures.permitted[count], (*hostSummary)(s.Cluster))
 	}
 }
@@ -158,7 +159,8 @@ func (s *Script) restartAndRecover(h *Host) {
 	s.WaitForRole(peers.RoleActive, h)
 }
 
-// stopBeforeEraEnd kills validator 0 after its last vote for the block with operation, which validator 2 then finalizes.
+// stopBeforeEraEnd kills validator 0 after its last vote for the block with operation, which validator 2 then
+// finalizes.
 func (s *Script) stopBeforeEraEnd(operation *types.Operation) {
 	s.t.Helper()
 	finality := s.WaitForProof(s.proposeEraEnd(operation).View, StepCertificateF)

@@ -132,7 +132,8 @@ func TestDisconnectedInstancesSettleOnOneRegistration(t *testing.T) {
 		s.requireSteadyFinality()
 	}
 	if era := s.Registry().Set.Era(); era > 5 {
-		t.Errorf("the registration has changed %d times, expected the takeover and at most 2 returns of each instance", era)
+		t.Errorf("the registration has changed %d times, expected the takeover and at most 2 returns of each instance",
+			era)
 	}
 }
 

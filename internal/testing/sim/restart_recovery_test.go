@@ -78,7 +78,8 @@ func TestLateRestartOfAllProcessesNeedsNoConfirmationOrRegistration(t *testing.T
 		applyToHosts(s.Hosts, (*Host).Start)
 		s.requireFinalityWithin(finalityTarget)
 		if s.WaitForBlocks(4, s.Hosts...); s.Registry().Set.Era() != 0 {
-			t.Errorf("the era is %d after a restart of %d processes, expected 0", s.Registry().Set.Era(), validatorCount)
+			t.Errorf("the era is %d after a restart of %d processes, expected 0", s.Registry().Set.Era(),
+				validatorCount)
 		}
 	}
 }

@@ -71,7 +71,8 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	var paired types.Bitmap
 	if mode == ModeWithin {
 		config.Exempt = []Property{PropertyNoRequiredWait}
-		if config.SelectStorage = newStorageSelector(seed); config.SelectStorage != nil && len(config.Stakes) > types.MinArchiveCopies {
+		if config.SelectStorage = newStorageSelector(seed); config.SelectStorage != nil &&
+			len(config.Stakes) > types.MinArchiveCopies {
 			config.ArchiveNodeCount = types.MinArchiveCopies
 		}
 		config.Limits, config.TuningDivisor = drawLimits(random), drawElement[int64](random, 1, 1, 16, 1024)

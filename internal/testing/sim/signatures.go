@@ -98,8 +98,10 @@ type signatureLog struct {
 
 func newSignatureLog() signatureLog {
 	return signatureLog{
-		signers: map[subject]types.Bitmap{}, byKey: map[types.NodeID][]signatureRecord{}, proposers: map[types.View]*process{},
-		candidateLists: map[types.Hash]protocol.CandidateList{}, linksByIncarnation: map[types.IncarnationID][]types.Link{},
+		signers: map[subject]types.Bitmap{}, byKey: map[types.NodeID][]signatureRecord{},
+		proposers:          map[types.View]*process{},
+		candidateLists:     map[types.Hash]protocol.CandidateList{},
+		linksByIncarnation: map[types.IncarnationID][]types.Link{},
 	}
 }
 
@@ -176,7 +178,8 @@ func (c *Cluster) recordProposal(message *Message) {
 	if codec.Decode(message.Payload, proposal) != nil {
 		return
 	}
-	if c.signatures.candidateLists[proposal.ComputeTerms().CandidatesHash] = proposal.Candidates; message.From.isByzantine() {
+	c.signatures.candidateLists[proposal.ComputeTerms().CandidatesHash] = proposal.Candidates
+	if message.From.isByzantine() {
 		return
 	}
 	proposals := c.signatures.proposals
@@ -186,7 +189,8 @@ func (c *Cluster) recordProposal(message *Message) {
 	if h := message.From; proposal.Leader == h.Node {
 		// Only version 4 keeps a leader from using its view again after a restart.
 		earlier, isUsed := c.signatures.proposers[proposal.View]
-		if isUsed && (earlier == h.process || (earlier.host == h && !h.isPaired() && !c.hasIncarnations(proposal.View))) {
+		if isUsed &&
+			(earlier == h.process || (earlier.host == h && !h.isPaired() && !c.hasIncarnations(proposal.View))) {
 			c.reportViolation(PropertySingleUse, "%v proposed twice in view %d", h, proposal.View)
 		}
 		c.signatures.proposers[proposal.View] = h.process

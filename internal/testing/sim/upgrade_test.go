@@ -54,7 +54,8 @@ func TestRestartsAfterTheUpgradeNeedNoConfirmation(t *testing.T) {
 	s.requireRegistrations(s.Hosts...)
 }
 
-// Both hosts of the key were active in version 4. The first one syncs across the upgrade, and its standby has not registered.
+// Both hosts of the key were active in version 4.
+// The first one syncs across the upgrade, and its standby has not registered.
 func TestProcessThatSyncsAcrossTheUpgradeIsNotConfirmed(t *testing.T) {
 	for name, test := range map[string]struct{ stop, start func(*Host) }{
 		"killed": {(*Host).Kill, (*Host).Start}, "paused": {(*Host).Pause, (*Host).Resume},
@@ -81,7 +82,9 @@ func TestProcessThatSyncsAcrossTheUpgradeIsNotConfirmed(t *testing.T) {
 func TestFounderWithABackupOfAnEarlierVersionDoesNotFinalizeAlone(t *testing.T) {
 	for _, version := range []uint32{3, 4} {
 		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			s := startScript(t, Config{GenesisVersion: version, MaxVersion: types.ProtocolVersion(version), Stakes: EqualStakes(1)})
+			s := startScript(t, Config{
+				GenesisVersion: version, MaxVersion: types.ProtocolVersion(version), Stakes: EqualStakes(1),
+			})
 			founder := s.Hosts[0]
 			restore := planHomeRestore(founder)
 			s.upgradeNetwork()

@@ -42,7 +42,8 @@ func TestRestartedPrimaryClaimsNoCurrentState(t *testing.T) {
 	s.CheckConvergence()
 }
 
-// The second hosts are not registered, and so do not connect to each other. Each side has over a third of the stake that is active.
+// The second hosts are not registered, and so do not connect to each other.
+// Each side has over a third of the stake that is active.
 func TestUnregisteredPairsWithAThirdOfTheStakeDoNotFork(t *testing.T) {
 	s := startVersion4Script(t, Config{Stakes: []uint64{30, 30, 25, 15}})
 	standbys := []*Host{s.AddHost(0), s.AddHost(1)}

@@ -48,8 +48,12 @@ func TestRestoredLeaderSkipsTheViewThatOnlyItEntered(t *testing.T) {
 	view := s.Hosts[0].View() + 1
 	leader := s.FindLeader(view)
 	backup := leader.TakeBackup()
-	resumeViews := s.Drop(func(m *Message) bool { return m.IsFromLeader() || (m.Kind == wire.KindTimeout && m.To != leader) })
-	undo := s.Drop(func(m *Message) bool { return m.From == leader && (m.Kind == wire.KindStatus || leader.View() == view) })
+	resumeViews := s.Drop(func(m *Message) bool {
+		return m.IsFromLeader() || (m.Kind == wire.KindTimeout && m.To != leader)
+	})
+	undo := s.Drop(func(m *Message) bool {
+		return m.From == leader && (m.Kind == wire.KindStatus || leader.View() == view)
+	})
 	s.WaitWithin(stepTimeout, "proposal", func() bool { return s.FindProposal(view) != nil })
 	leader.Restore(backup)
 	undo()
@@ -71,7 +75,8 @@ func TestRecoveringQuorumTimesOutOnlyItsCurrentView(t *testing.T) {
 	s.WaitForRole(peers.RoleRecovering, s.Hosts...)
 	s.RunFor(Slot)
 	if current, next := s.aggregateTimeouts(view), s.aggregateTimeouts(view+1); current == nil || next != nil {
-		t.Fatalf("timeout certificates exist for the current view: %t, and for the next: %t", current != nil, next != nil)
+		t.Fatalf("timeout certificates exist for the current view: %t, and for the next: %t", current != nil,
+			next != nil)
 	}
 	undo()
 	s.CheckConvergence()
@@ -106,7 +111,8 @@ func TestRecoveredValidatorRefusesASourceBelowItsFinalizedCheckpoint(t *testing.
 	secondApprover.Kill()
 	s.RunFor(Slot)
 	resumeViews := s.StopAtViewLedBy(byzantine)
-	if inner := s.ProposeChild(byzantine, 0, append(victims, firstApprover)...); s.BuildProof(inner, StepPermitJ) == nil {
+	inner := s.ProposeChild(byzantine, 0, append(victims, firstApprover)...)
+	if s.BuildProof(inner, StepPermitJ) == nil {
 		t.Fatal("no quorum approved the inner link")
 	}
 	resumeViews()
@@ -164,7 +170,9 @@ func TestConfirmationsReachWaitingQueriesAtOnce(t *testing.T) {
 // Every such cycle skips two views without delay.
 func TestStandbyRestartsRecoveryAtMostOncePerSlot(t *testing.T) {
 	const restartCount = 3
-	s := startVersion4Script(t, Config{Stakes: []uint64{30, 30, 20, 20}, Byzantine: types.NewBitmap(0, 1), Exempt: BeyondExemptions})
+	s := startVersion4Script(t, Config{
+		Stakes: []uint64{30, 30, 20, 20}, Byzantine: types.NewBitmap(0, 1), Exempt: BeyondExemptions,
+	})
 	faulty, correct := s.Hosts[:2], s.Hosts[2:]
 	undo := s.Drop(func(m *Message) bool {
 		if m.To.HasRole(peers.RoleRecovering) {

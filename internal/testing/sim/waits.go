@@ -59,7 +59,8 @@ func (c *Cluster) checkWaits() {
 	}
 	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
 		isExpired := c.Genesis.SlotEnd(c.Registry().Slot).After(t.transaction.Expiry)
-		if c.history.usedIDs[t.id] || t.process.isStopped || c.hasOutdatedFormat(t.request) || isExpired || c.hasLostKeepers(t.getMember()) {
+		if c.history.usedIDs[t.id] || t.process.isStopped || c.hasOutdatedFormat(t.request) || isExpired ||
+			c.hasLostKeepers(t.getMember()) {
 			return true
 		}
 		h, since := t.process.host, c.liveness.clock-t.deadline
