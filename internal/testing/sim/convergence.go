@@ -35,7 +35,7 @@ func (c *Cluster) checkCatchUp() {
 	for _, h := range c.listHosts((*Host).IsRunning) {
 		if h.hasProperRole() && h.Height()+maxLagBlocks >= c.Height() {
 			h.process.caughtUpAt = c.liveness.clock
-		} else if h.process.caughtUpAt < since && c.hasConnectedQuorum(since, h) {
+		} else if max(h.process.caughtUpAt, c.liveness.lastWaitAt) < since && c.hasConnectedQuorum(since, h) {
 			c.reportViolation(PropertyConvergence, "%v has not caught up within %v of reaching a quorum%v", h, catchUpDeadline, (*hostSummary)(c))
 		}
 	}
