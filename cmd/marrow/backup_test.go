@@ -59,7 +59,8 @@ func TestRestoredValidatorRefusesAPlainConfirmation(t *testing.T) {
 	homeDirectory := c.network.Nodes[0].Home
 	c.waitForFinalizedHeight(0)
 	c.runMarrow(0, "backup backup --home", homeDirectory)
-	c.cutPower(1, fmt.Sprintf("rm -r %[2]s; %[1]s restore backup --home %[2]s", marrowPath, homeDirectory))
+	const script = "rm -r %[2]s; %[1]s restore backup --home %[2]s; %[1]s audit %[2]s"
+	c.cutPower(1, fmt.Sprintf(script, marrowPath, homeDirectory))
 	code := c.waitForCode(c.urls[0])
 	c.requireSubstrings(c.runMarrow(1, "confirm-intact", code, "--home", homeDirectory).stderr, "--despite-rollback")
 	c.runMarrow(0, "confirm-intact --despite-rollback", code, "--home", homeDirectory)

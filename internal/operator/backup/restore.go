@@ -74,23 +74,39 @@ func Restore(ctx context.Context, options RestoreOptions) (*RestoreResult, error
 	if err := recordlog.MakeDirectory(vfs.Default, r.target.Directory); err != nil {
 		return nil, err
 	}
+	absentPaths := slices.DeleteFunc(slices.Clone(volumePaths), func(path string) bool {
+		_, err := os.Lstat(r.target.ResolvePath(path))
+		return err == nil
+	})
 	lock, err := lockHome(r.target)
 	if err != nil {
 		return nil, fmt.Errorf("a restore needs a stopped node: %w", err)
 	}
 	defer lock.Close()
+	result, err := r.replaceFiles(ctx)
+	if err != nil {
+		// The lock has created directories. If they belong to root, the node cannot write to them.
+		for _, path := range absentPaths {
+			removeEmptyTree(r.target.ResolvePath(path))
+		}
+	}
+	return result, err
+}
+
+// replaceFiles requires the lock of the home.
+func (r *restoration) replaceFiles(ctx context.Context) (_ *RestoreResult, err error) {
 	if err := r.planSwap(); err != nil {
 		return nil, err
 	}
 	if err := r.stageFiles(ctx); err != nil {
 		return nil, errors.Join(err, r.swap.removeStaging())
 	}
-	result := &RestoreResult{Manifest: b.Manifest, Warnings: r.compareKeys()}
+	result := &RestoreResult{Manifest: r.backup.Manifest, Warnings: r.compareKeys()}
 	if result.ReplacedDirectories, err = r.swap.commitFiles(); err != nil {
 		return nil, fmt.Errorf("the restore is incomplete, so repeat it; the former files are in %s and %q: %w",
 			r.target.Directory, result.ReplacedDirectories, err)
 	}
-	result.Warnings = append(result.Warnings, listMissingFiles(r.target, b.Links)...)
+	result.Warnings = append(result.Warnings, listMissingFiles(r.target, r.backup.Links)...)
 	return result, nil
 }
 
@@ -208,6 +224,12 @@ func (r *restoration) stageFiles(ctx context.Context) error {
 	}
 	if err := verifyFiles(ctx, r.files, r.swap.locateStaged, r.OnProgress); err != nil {
 		return fmt.Errorf("read the restored files back: %w", err)
+	}
+	// The directory is empty on a new network, and the audit needs it.
+	if r.backup.HasData && !slices.Contains(r.swap.volumes, snapshotsDirectory) {
+		if err := os.MkdirAll(r.swap.locateStaged(snapshotsDirectory), 0o700); err != nil {
+			return err
+		}
 	}
 	if r.checkpoint != nil {
 		file := r.target.LocateCheckpoint(vfs.Default)

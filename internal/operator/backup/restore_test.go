@@ -164,6 +164,9 @@ func TestRefusedRestoreChangesNoFile(t *testing.T) {
 			if !maps.Equal(readTree(f.home.Directory), expected) {
 				t.Error("the refused restore has changed the home")
 			}
+			if test.expectedText != "a restore needs a stopped node" {
+				f.requireAbsent(blocksDirectory)
+			}
 			if _, err = Verify(t.Context(), options.BackupDirectory, options.Genesis, nil); test.isOfBackup {
 				f.requireError(err, test.expectedText)
 			} else {
