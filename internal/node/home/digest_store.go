@@ -109,21 +109,8 @@ func (h *Home) ReadDigestStorePassword() (string, error) {
 // LocateDigestDirectory returns the configured directory. It refuses one that a backup of the home would contain.
 func (h *Home) LocateDigestDirectory() (string, error) {
 	directory := h.ResolvePath(h.Config.DigestStore)
-	if relative, err := filepath.Rel(resolveLinks(h.Directory), resolveLinks(directory)); err == nil &&
-		filepath.IsLocal(relative) {
+	if IsInside(directory, h.Directory) {
 		return "", fmt.Errorf("digest_store %s is inside the home, so a restore would roll it back", directory)
 	}
 	return directory, nil
-}
-
-// resolveLinks returns an absolute path without symbolic links, as far as path exists.
-func resolveLinks(path string) string {
-	path, _ = filepath.Abs(path)
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolveLinks(parent), filepath.Base(path))
-	}
-	return path
 }
