@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,6 +17,9 @@ type Checkpoint struct {
 	// Header is that of a finalized block whose child Validators vote on. A node needs it.
 	Header     *types.Header     `json:"header,omitzero"`
 	Validators []types.Validator `json:"validators"`
+	// Since, unless nil, is a finalized header of an earlier era after which the same Validators have voted.
+	// Documents of the eras from then on stay valid, since they rely on no other key.
+	Since *types.Header `json:"since,omitzero"`
 	// Peers are the nodes that a node dials until its own ledger has reached Header.
 	Peers []Peer `json:"peers,omitempty"`
 }
@@ -60,15 +65,30 @@ func (c *Checkpoint) BuildSet(genesis *types.Genesis) (types.TrustedSet, error) 
 		// Only checkpoints from before Header.Turnover have no header.
 		trusted.Turnover = c.Era * types.FullTurnover
 	}
+	if err == nil && c.Since != nil {
+		_, err = c.buildFirstSet()
+	}
 	if err != nil {
 		return types.TrustedSet{}, fmt.Errorf("checkpoint: %w", err)
 	}
 	return trusted, nil
 }
 
+// buildFirstSet returns Validators as the set that follows Since.
+func (c *Checkpoint) buildFirstSet() (*types.ValidatorSet, error) {
+	if c.Header == nil || c.Since.NextEra() >= c.Era || c.Since.NextTurnover() != c.Header.NextTurnover() {
+		return nil, errors.New("since must precede the era of header, and have its turnover")
+	}
+	set, err := types.NewValidatorSet(c.Since.NextEra(), slices.Clone(c.Validators))
+	if err == nil && set.Hash() != c.Since.NextSetHash {
+		err = errors.New("validators do not match next_set_hash of since")
+	}
+	return set, cmp.Or(err, types.CheckSameChain(c.Since, c.Header))
+}
+
 // NewFromCheckpoint returns a verifier that follows eras from checkpoint. It trusts
-// no signature of an earlier era, whose keys may have been withdrawn: a block of such
-// an era needs a step that commits to it.
+// no signature of an earlier set, whose keys may have been withdrawn: a block of such
+// a set needs a step that commits to it.
 func NewFromCheckpoint(genesis *types.Genesis, checkpoint *Checkpoint) (*Verifier, error) {
 	return NewFromCheckpointWithScheme(genesis, checkpoint, bls.NewScheme())
 }
@@ -83,6 +103,11 @@ func NewFromCheckpointWithScheme(genesis *types.Genesis, checkpoint *Checkpoint,
 	v := newVerifier(genesis, scheme, &knownSet{
 		era: trusted.Era(), turnover: trusted.Turnover, header: cloneHeader(checkpoint.Header), set: trusted.ValidatorSet,
 	})
+	if since := checkpoint.Since; since != nil {
+		first, _ := checkpoint.buildFirstSet() // BuildSet has checked it.
+		root := &knownSet{era: first.Era(), turnover: trusted.Turnover, header: cloneHeader(since), set: first}
+		v.sets.entries = slices.Insert(v.sets.entries, 0, root)
+	}
 	v.trustsKeys = true
 	return v, nil
 }
@@ -92,12 +117,13 @@ func NewFromCheckpointWithScheme(genesis *types.Genesis, checkpoint *Checkpoint,
 func (v *Verifier) ExportCheckpoint(era uint64) (*Checkpoint, error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	set, err := v.sets.findSet(era)
+	set, err := v.sets.findVerifiedSet(era)
 	if err != nil {
 		return nil, err
 	}
 	return &Checkpoint{
 		GenesisHash: v.genesisHash, Era: era, Header: cloneHeader(v.sets.findEntry(era).header), Validators: slices.Clone(set.Validators()),
+		Since: cloneHeader(v.sets.findFirstHeader(set)),
 	}, nil
 }
 

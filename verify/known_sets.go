@@ -62,7 +62,38 @@ func (k *knownSets) findLatestEraUpTo(era uint64) uint64 {
 	return k.entries[index].era
 }
 
+// findSet also returns the set of an era between two known ones without turnover, whose shares of the stake it has.
 func (k *knownSets) findSet(era uint64) (types.TrustedSet, error) {
+	index, exists := k.searchEra(era)
+	if exists || index == 0 || index == len(k.entries) || k.entries[index-1].turnover != k.entries[index].turnover {
+		return k.findVerifiedSet(era)
+	}
+	trusted, err := k.findVerifiedSet(k.entries[index].era)
+	if err == nil {
+		trusted.ValidatorSet, err = types.NewValidatorSet(era, slices.Clone(trusted.Validators()))
+	}
+	return trusted, err
+}
+
+// findFirstHeader returns the earliest known header of an earlier era after which the validators of set have voted
+// without a change, or nil.
+func (k *knownSets) findFirstHeader(set types.TrustedSet) *types.Header {
+	index, _ := k.searchEra(set.Era())
+	if k.entries[index].header == nil {
+		return nil
+	}
+	for _, entry := range k.entries[:index] {
+		if entry.turnover != set.Turnover || entry.header == nil {
+			continue
+		}
+		if earlier, err := types.NewValidatorSet(entry.era, slices.Clone(set.Validators())); err == nil && earlier.Hash() == entry.header.NextSetHash {
+			return entry.header
+		}
+	}
+	return nil
+}
+
+func (k *knownSets) findVerifiedSet(era uint64) (types.TrustedSet, error) {
 	index, exists := k.searchEra(era)
 	if !exists && index == 0 {
 		return types.TrustedSet{}, newPrecedingEraError(era, k.getRoot().era)

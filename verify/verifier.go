@@ -63,7 +63,7 @@ func newVerifier(genesis *types.Genesis, scheme bls.Scheme, root *knownSet) *Ver
 	}
 }
 
-// RootEra returns the era of the checkpoint that the verifier started from, or 0.
+// RootEra returns the first era whose signatures the verifier accepts: that of its checkpoint's Since, or of the checkpoint, or 0.
 func (v *Verifier) RootEra() uint64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -44,7 +44,7 @@ func (s *Server) listSteps(ctx context.Context, input *FromEraQuery) (*apitypes.
 		return nil, err
 	}
 	currentEra := s.config.Ledger.Registry().Set.Era()
-	steps, err := s.config.Prover.ProveSet(input.FromEra, currentEra, maxStepsPerPage)
+	steps, err := s.config.Prover.ProveCheckpoint(input.FromEra, currentEra, maxStepsPerPage)
 	return &apitypes.StepList{CurrentEra: currentEra, Steps: steps}, err
 }
 

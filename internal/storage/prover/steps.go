@@ -3,6 +3,7 @@ package prover
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
@@ -26,6 +27,44 @@ func (p *Prover) ProveSet(fromEra, toEra uint64, maxStepCount int) (steps []type
 		steps, era = append(steps, *step), step.Header.NextEra()
 	}
 	return steps, nil
+}
+
+// ProveCheckpoint is like ProveSet, and includes the first set that has the turnover of toEra. A checkpoint
+// that names its header accepts the documents of all eras since, which only registrations may have ended.
+func (p *Prover) ProveCheckpoint(fromEra, toEra uint64, maxStepCount int) ([]types.ProofStep, error) {
+	firstEra := p.findFirstUnchangedEra(fromEra, toEra)
+	steps, err := p.ProveSet(fromEra, firstEra, maxStepCount)
+	if err != nil {
+		return nil, err
+	}
+	later, err := p.ProveSet(firstEra, toEra, maxStepCount-len(steps))
+	return append(steps, later...), err
+}
+
+// findFirstUnchangedEra returns the first era from fromEra on that has the turnover of toEra. It returns
+// fromEra if the node lacks an era proof, as during its backfill.
+func (p *Prover) findFirstUnchangedEra(fromEra, toEra uint64) uint64 {
+	if toEra <= fromEra+1 {
+		return fromEra
+	}
+	isComplete := true
+	readTurnover := func(era uint64) uint64 {
+		if era == 0 {
+			return 0
+		}
+		proof, err := p.sets.readEraProof(era - 1)
+		if err != nil {
+			isComplete = false
+			return 0
+		}
+		return proof.Finality.Header.NextTurnover()
+	}
+	turnover := readTurnover(toEra)
+	offset := sort.Search(int(toEra-fromEra), func(offset int) bool { return readTurnover(fromEra+uint64(offset)) == turnover })
+	if !isComplete {
+		return fromEra
+	}
+	return fromEra + uint64(offset)
 }
 
 // AddStep caches a verified step from fromEra to next, so that a node can prove its

@@ -2,6 +2,7 @@ package agedchain
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -93,6 +94,15 @@ func (b *Builder) signForOwner(validator types.NodeID, operation types.Operation
 func (b *Builder) RaiseStake(validator types.NodeID) {
 	amount := max(b.Ledger.Registry().Validators[validator].Bonded/100, 1)
 	b.StoreBlock(b.signForOwner(validator, types.Operation{Kind: types.OperationDeposit, FromNumber: 1, Amount: amount}))
+}
+
+// RegisterIncarnation ends the era without turnover, as a reboot of the validator does.
+func (b *Builder) RegisterIncarnation(validator types.NodeID) {
+	registry := b.Ledger.Registry()
+	id := types.IncarnationID(binary.BigEndian.AppendUint64(make([]byte, 8), registry.Height+1))
+	operation := types.NewIncarnationRegistration(validator, types.Incarnation{ID: id}, registry.Height)
+	transaction := types.Transaction{Member: registry.Validators[validator].Member, Expiry: b.Genesis.Time, Operation: operation}
+	b.StoreBlock(b.SignTransaction(b.TransportKeys[validator], transaction))
 }
 
 // ReplaceValidator ends two eras: the next validator of Signers joins for the member
