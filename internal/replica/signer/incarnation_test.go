@@ -147,14 +147,14 @@ func TestIncarnationIsSuspendedWhileItsStoreIsDown(t *testing.T) {
 
 func TestMoveToAPersistentStoreKeepsTheIDAndEndsEveryEarlierCopy(t *testing.T) {
 	h := startHost(nil)
-	id, backup := h.GetState().ID, h.copyDisk()
 	h.persistent = newMemoryStore()
 	h.restart()
+	id, backup, volatile := h.GetState().ID, h.copyDisk(), h.volatile
 	h.sign(Request{Fence: &Fence{Entry: id, ReturnsToStore: true}})
 	if h.reboot(); !h.approve(id, 2) {
 		t.Fatalf("the state after the move and a reboot is %+v, expected the ID %v", h.GetState(), id)
 	}
-	h.disk = backup
+	h.disk, h.volatile = backup, volatile
 	if h.restart(); h.approve(id, 4) {
 		t.Error("a backup from before the move has resumed the incarnation")
 	}
