@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -48,7 +49,7 @@ func drawSkewedAccount() types.Account {
 // generateLoadBlock returns a block of new transfers: one per transaction, or
 // 1,000 if the default limit on signatures requires that.
 func generateLoadBlock(b *testing.B, parent *types.Header, transferCount int) *ledger.Finalized {
-	transfers := make([]types.Transfer, 1)
+	transfers, random := make([]types.Transfer, 1), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	if transferCount > int(newTestGenesis().MaxBlockSignatures) {
 		transfers = make([]types.Transfer, 1000)
 	}
@@ -61,7 +62,8 @@ func generateLoadBlock(b *testing.B, parent *types.Header, transferCount int) *l
 				transaction.Member = from.Member
 			}
 			from.Member = transaction.Member
-			transfers[index] = types.Transfer{ID: fmt.Sprintf("%016x", rand.Uint64()), From: from, To: drawSkewedAccount(), Amount: 1 + rand.Uint64N(999)}
+			id := testnet.DrawUUID(random)
+			transfers[index] = types.Transfer{ID: id, From: from, To: drawSkewedAccount(), Amount: 1 + rand.Uint64N(999)}
 		}
 		encoded, err := transaction.Encode()
 		if err != nil {
@@ -96,12 +98,12 @@ func newRecyclingGenerator(b *testing.B, transferCount int) func(height uint64) 
 	}
 }
 
-func openOnDisk(b *testing.B, directory string, source Source) *Index {
+func openOnDisk(b *testing.B, directory string, source Source, options Options) *Index {
 	names := make([]string, loadMembers)
 	for index := range names {
 		names[index] = fmt.Sprint("member-", index)
 	}
-	x, err := Open(vfs.Default, directory, newTestGenesis(), source, newFakeLedger(names...), Options{})
+	x, err := Open(vfs.Default, directory, newTestGenesis(), source, newFakeLedger(names...), options)
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, x.Close()) })
 	return x
@@ -127,7 +129,7 @@ func measureMiss(b *testing.B, x *Index, idsPerCall int) (nanoseconds float64) {
 func BenchmarkPublish(b *testing.B) {
 	for _, transferCount := range []int{1000, 8000, 40_000, 120_000, 400_000} {
 		b.Run(fmt.Sprint("block=", transferCount), func(b *testing.B) {
-			generate, x := newRecyclingGenerator(b, transferCount), openOnDisk(b, b.TempDir(), new(fakeStore))
+			generate, x := newRecyclingGenerator(b, transferCount), openOnDisk(b, b.TempDir(), new(fakeStore), Options{})
 			blockCount, start := b.N/transferCount+1, getProcessCPUTime(b)
 			for index := range blockCount {
 				x.Publish(generate(uint64(index + 1)))
@@ -146,7 +148,7 @@ func BenchmarkPublish(b *testing.B) {
 func BenchmarkMemory(b *testing.B) {
 	for _, transferCount := range []int{0, 1000, 24_000} {
 		b.Run(fmt.Sprint("block=", transferCount), func(b *testing.B) {
-			x, parent := openOnDisk(b, b.TempDir(), new(fakeStore)), types.Header{}
+			x, parent := openOnDisk(b, b.TempDir(), new(fakeStore), Options{}), types.Header{}
 			var peaks [3]float64
 			for index := range b.N {
 				finalized := generateLoadBlock(b, &parent, transferCount)
