@@ -1,5 +1,7 @@
 # The history index: purpose-built sorted runs instead of Pebble
 
+The layout of the ID runs has since [changed](id-index-two-reads.md), and so have [the reads of batches](packed-batches.md).
+
 ## Problem
 
 Every transfer needs one ID record and two account postings. The budget is 0.4 µs of CPU per transfer

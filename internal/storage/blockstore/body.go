@@ -45,7 +45,8 @@ func (w *recordWriter) appendBatch(body *PendingBody, batch []byte, packed *pack
 		ref.recordRef = w.appendRecord(recordBatch, batch)
 	} else {
 		ref.recordRef = w.appendRecord(recordPackedBatch, packed.Directory, packed.Payload)
-		ref.directoryBytes, ref.directoryChecksum = uint32(len(packed.Directory)), packedbatch.ComputeChecksum(packed.Directory)
+		ref.directoryBytes = uint32(len(packed.Directory))
+		ref.directoryChecksum = packedbatch.ComputeChecksum(packed.Directory)
 		packed.Release()
 	}
 	body.batches, body.batchSizes = append(body.batches, ref), append(body.batchSizes, len(batch))

@@ -162,7 +162,8 @@ func (r *blockReader) readItems(
 		items[index].Index, items[index].BatchIndex = batchStart+items[index].Index, batchIndex
 	}
 	if len(items) > 0 && items[len(items)-1].Index >= r.layout.getFirstItem(batchIndex+1) {
-		return buffer[:0], r.index.explainFailure(height, fmt.Errorf("batch %d has more items than its layout", batchIndex))
+		err = fmt.Errorf("batch %d has more items than its layout", batchIndex)
+		return buffer[:0], r.index.explainFailure(height, err)
 	}
 	return items, nil
 }

@@ -65,7 +65,8 @@ func (l *limits) planShardMerge(runs []*run) *mergePlan {
 	}
 	upper, lower, prefix := findShard(runs, incoming[0].firstKey)
 	plan := &mergePlan{inputs: slices.Concat(incoming, upper), prefix: prefix, level: levelUpper}
-	if len(lower) > 0 && !needsLowerMerge(lower[0], prefix, estimateIDs(prefix, incoming...), estimateIDs(prefix, upper...)) {
+	incomingCount, upperCount := estimateIDs(prefix, incoming...), estimateIDs(prefix, upper...)
+	if len(lower) > 0 && !needsLowerMerge(lower[0], prefix, incomingCount, upperCount) {
 		return plan
 	}
 	plan.inputs, plan.level = append(plan.inputs, lower...), levelLower

@@ -71,7 +71,9 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, st
 	}
 	options.limits = cmp.Or(options.limits, defaultLimits)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	x := newIndex(&environment{fs: fs, directory: directory, genesis: genesis, source: source, ledger: state, options: options})
+	x := newIndex(&environment{
+		fs: fs, directory: directory, genesis: genesis, source: source, ledger: state, options: options,
+	})
 	x.tasks = x.listTasks()
 	if err := cmp.Or((&startupRecovery{x.catalog}).recoverFiles(), x.loadDamagedBlocks()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open history index in %s: %w", directory, err), x.Close())

@@ -146,7 +146,8 @@ func (m memberEntries) readRun(member string, height uint64, read func(segmentPa
 
 // readPage returns the first entries of query, and the heights that have no others unless the page is full.
 func (m memberEntries) readPage(query scanQuery, maxEntryCount int) (page entryPage, _ interval.Range, isFound bool) {
-	heights, isFound := m.readRun(query.selector.Member, getStart(query.heights, query.direction), func(p segmentPartition) error {
+	startHeight := getStart(query.heights, query.direction)
+	heights, isFound := m.readRun(query.selector.Member, startHeight, func(p segmentPartition) error {
 		reader := keptEntryReader{segmentPartition: p, query: query, pages: p.reader.NewTreeCursor(p.layouts)}
 		detailsBytes := 0
 		for entry := range reader.scanEntries() {
@@ -162,7 +163,9 @@ func (m memberEntries) readPage(query scanQuery, maxEntryCount int) (page entryP
 
 // rewindBalances changes amounts from the balances after the block at lastHeight to those before at. lastHeight
 // is at most maxHeight, and is 0 if the node lacks the entries at that position.
-func (m memberEntries) rewindBalances(first types.Account, at Position, maxHeight uint64, amounts []uint64) (lastHeight uint64) {
+func (m memberEntries) rewindBalances(
+	first types.Account, at Position, maxHeight uint64, amounts []uint64,
+) (lastHeight uint64) {
 	var changes []uint64
 	_, isFound := m.readRun(first.Member, at.Height, func(p segmentPartition) error {
 		lastHeight, changes = min(p.heights.Last, maxHeight), make([]uint64, len(amounts))

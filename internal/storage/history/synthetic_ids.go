@@ -80,7 +80,8 @@ func (s SyntheticIDs) Link(source *Index) error {
 	source.mutex.RUnlock()
 	for _, linked := range runs {
 		name := formatTableName(linked.fileID)
-		if err := errors.Join(source.fs.Link(source.joinPath(name), s.Index.joinPath(name)), s.Index.openRun(linked)); err != nil {
+		linkErr := source.fs.Link(source.joinPath(name), s.Index.joinPath(name))
+		if err := errors.Join(linkErr, s.Index.openRun(linked)); err != nil {
 			return err
 		}
 	}
@@ -116,7 +117,8 @@ type randomInput struct {
 
 func newRandomInput(merge *table.Merge) *randomInput {
 	return &randomInput{
-		source: rand.NewPCG(merge.Prefix.FirstKey, merge.RecordCount), values: merge.Values, nextKey: merge.Prefix.FirstKey,
+		source: rand.NewPCG(merge.Prefix.FirstKey, merge.RecordCount),
+		values: merge.Values, nextKey: merge.Prefix.FirstKey,
 		recordsPerKey: math.Ldexp(float64(merge.RecordCount), int(merge.Prefix.Bits)-64),
 	}
 }
@@ -126,7 +128,8 @@ func (r *randomInput) AppendThrough(records []table.Record, maxKey uint64) ([]ta
 	mask := maxKey - r.nextKey
 	for r.pendingRecords += r.recordsPerKey * float64(mask); r.pendingRecords >= 1; r.pendingRecords-- {
 		bits := r.source.Uint64()
-		position := Position{1 + (bits>>32)*r.values.MaxHigh>>32, uint32(uint64(uint32(bits)) * syntheticItemsPerBlock >> 32)}
+		itemIndex := uint64(uint32(bits)) * syntheticItemsPerBlock >> 32
+		position := Position{1 + (bits>>32)*r.values.MaxHigh>>32, uint32(itemIndex)}
 		records = append(records, table.Record{Key: r.nextKey | r.source.Uint64()&mask, Value: position.pack()})
 	}
 	r.nextKey = maxKey + 1

@@ -29,7 +29,9 @@ func (x *idSearcher) FindUsedHeights(ids []types.IDDigest) ([]uint64, error) {
 //
 // It reads no block and no archive, so that old IDs cost no more than new ones. A collision of 64-bit
 // keys therefore counts as a use, on this node only: the keys are private.
-func (x *idSearcher) FindKeptIDs(member string, ids []types.IDDigest) (usedHeights []uint64, coveredHeight uint64, _ error) {
+func (x *idSearcher) FindKeptIDs(
+	member string, ids []types.IDDigest,
+) (usedHeights []uint64, coveredHeight uint64, _ error) {
 	return x.findUsedHeights(idQuery{ids: ids, member: member})
 }
 

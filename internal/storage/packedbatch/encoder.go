@@ -103,8 +103,8 @@ func (p *Packed) addTransaction(raw *types.RawTransaction, dictionary *dictionar
 // writeDirectory writes the sizes, the first expiry, the checksums of the pages, and the columns.
 func (p *Packed) writeDirectory(batchBytes int) {
 	output := p.Directory[:0]
-	for _, field := range [...]uint64{uint64(batchBytes), uint64(len(p.Payload)), uint64(len(p.rows)), uint64(p.expiryMillis)} {
-		output = binary.AppendUvarint(output, field)
+	for _, field := range [...]int64{int64(batchBytes), int64(len(p.Payload)), int64(len(p.rows)), p.expiryMillis} {
+		output = binary.AppendUvarint(output, uint64(field))
 	}
 	for page := range slices.Chunk(p.Payload, pageBytes) {
 		output = binary.LittleEndian.AppendUint32(output, ComputeChecksum(page))

@@ -105,7 +105,8 @@ func appendColumn(output []byte, rows []row, columnIndex int, low, high uint32) 
 	for index := range rows {
 		pending |= uint64(rows[index][columnIndex]-low) << pendingBits
 		if pendingBits += width; pendingBits >= 32 {
-			output, pending, pendingBits = binary.LittleEndian.AppendUint32(output, uint32(pending)), pending>>32, pendingBits-32
+			output = binary.LittleEndian.AppendUint32(output, uint32(pending))
+			pending, pendingBits = pending>>32, pendingBits-32
 		}
 	}
 	return binary.LittleEndian.AppendUint32(output, uint32(pending))[:end]
