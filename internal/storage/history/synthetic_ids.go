@@ -43,7 +43,9 @@ func (s SyntheticIDs) Generate(idCount uint64) error {
 	passIDs := max(limits.residentIDs, idCount/idsPerResidentID)
 	maxUpperShare := min(0.7*math.Sqrt(2*float64(passIDs)/float64(idCount)), 0.5)
 	runs, writes := make([]*run, 2<<prefixBits), new(errgroup.Group)
-	writes.SetLimit(runtime.GOMAXPROCS(0))
+	if writes.SetLimit(runtime.GOMAXPROCS(0)); x.options.Random != nil {
+		writes.SetLimit(1) // Options.Random is not safe for concurrent use.
+	}
 	for index := range runs {
 		prefix, level := table.Prefix{FirstKey: uint64(index/2) << (64 - prefixBits), Bits: prefixBits}, levelUpper
 		share := maxUpperShare * float64(index/2+1) / float64(len(runs)/2)
