@@ -169,9 +169,13 @@ func (c *checker) addBlock(s *shard, block *client.Block, distinctHeaders map[ty
 
 func (c *checker) addReceiptProof(proof *record.Proof) {
 	origin := fmt.Sprintf("a receipt from node %d", proof.Node)
-	if proof.Finality != nil && len(proof.Finality.Certificates) == 0 && len(c.sets[getEra(&proof.Finality.Header)+1]) > 0 {
+	hasHistoryPath := proof.Finality != nil && len(proof.Finality.Certificates) == 0
+	if hasHistoryPath && len(c.sets[getEra(&proof.Finality.Header)+1]) > 0 {
 		// After its era, a client verifies a block by a history path. It must equal the ledger's.
 		c.addClaims(proof.Finality, origin)
+	} else if hasHistoryPath && c.expectsFork {
+		// Nobody serves the proof that its era has ended on that branch.
+		c.agreement.addCount("unverifiable_proof_count", 1)
 	} else if c.addProof(proof.Finality, origin) {
 		header := &proof.Finality.Header
 		c.advances = append(c.advances, advance{proof.Time, header.Height, header.Slot, getEra(header)})
