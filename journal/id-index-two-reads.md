@@ -42,6 +42,14 @@ The table in place writes less only beyond 370 writes per ID, and needs 20,000 r
 `marrow-lab build-chain --validators 8 --members 16 --transfers 100000 --synthetic-ids 1000000000` takes 17 s and 11.6 GB. In three runs of
 `measure-history`, a new ID took 2.00 reads, 2.7 to 3.8 µs when cached, and 80 to 129 µs when evicted. RSS was 46 to 49 MB, and a restart took 0.14 to 0.16 s.
 
+`BenchmarkAging -benchtime 60000000x` indexes 60 million transfers, alternately, at a load average of 40 to 240. The ordinary node retains 10 million.
+
+| Index | CPU ns per transfer, second quarter | Last quarter | Bytes written per transfer, last quarter | MB on the disk after each quarter |
+| --- | --- | --- | --- | --- |
+| 5a69bec9 | 397, 366, 368 | 663, 527, 582 | 155 | 535, 1,073, 1,594, 2,135 |
+| All IDs in shards | 530, 376, 458 | 678, 432, 447 | 84, 84, 93 | 386, 769, 1,135, 1,522 |
+| Ordinary node | 518, 425, 416 | 481, 439, 368 | 38 | 327, 353, 305, 322 |
+
 ## Limits
 
 - Keys have 64 bits. Among 3.2 trillion, one new ID in 6 million collides with a used one on an archive node. Each node has its own keys,

@@ -36,6 +36,10 @@ transactions again.
 The worst case has about one entry per block: 10 million transfers in blocks of 200. The scan then takes 0.83, 0.70 and 0.78 s instead
 of 1.45, 1.25 and 1.35, and 2.5 to 3.0 s instead of 2.7 to 3.4 when evicted. A receipt takes about 140 µs in both. A transfer keeps 174 bytes instead of 238.
 
+On a running node, one run each at a load average of about 230, a statement with 37,000 entries took 0.75 s over HTTP instead of 2.5 s.
+`marrow statement` took 9.6 s instead of 9.4 s, although the node read 3.1 GB instead of 8.2 GB meanwhile. The command verifies a receipt for each entry,
+and a receipt still hashes 128 leaves. That was not profiled. The leads are lower stored levels of the outcome tree, and one multiproof per block.
+
 ## What failed
 
 - The first version made a receipt no faster than before: 316 µs, a quarter of it in allocations. A scan spent 44% in decoding every
