@@ -54,7 +54,14 @@ func TestWithdrawnKeysCannotGetARestoredValidatorSlashed(t *testing.T) {
 }
 
 func TestOnlyFounderSignsNothingFromAnEmptyDisk(t *testing.T) {
-	s := startScript(t, Config{Stakes: EqualStakes(1)})
+	config := Config{Stakes: EqualStakes(1)}
+	for name, config := range map[string]Config{"version 4": selectVersion4(config), "newest version": config} {
+		t.Run(name, func(t *testing.T) { checkOnlyFounderSignsNothing(t, config) })
+	}
+}
+
+func checkOnlyFounderSignsNothing(t *testing.T, config Config) {
+	s := startScript(t, config)
 	founder := s.Hosts[0]
 	s.AddHost(s.registerValidator(0, 10)).Start()
 	s.SubmitOperation(0, &types.Operation{Kind: types.OperationWithdraw, Amount: 1})
@@ -64,6 +71,12 @@ func TestOnlyFounderSignsNothingFromAnEmptyDisk(t *testing.T) {
 	s.allowRequiredWaits()
 	founder.Restore(Backup{})
 	founder.Start()
+	if config.MaxVersion == 4 { // The confirmation completes the query, so only the checkpoint prevents a signature.
+		s.RunFor(Slot)
+		if err := founder.Replica().Consensus.ConfirmIntactDisk(true); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if s.RunFor(20 * Slot); founder.Height() != 0 || !founder.HasRole(peers.RoleSyncing) {
 		t.Fatalf("isolated founder has height %d and role %v, expected no block and no signature", founder.Height(), founder.Replica().Peers.Role())
 	}
