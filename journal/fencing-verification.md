@@ -72,15 +72,20 @@ Treating a primary that only relays reach as impaired was tried, and reverted: i
 ## Seeds
 
 `TestRandomFaults` ran 27,600 seeds (30000 to 57599) after the switch, on builds that gained the last fixes on the way. None had a fork, a conflicting permit or a penalty of a correct validator.
-Seven missed a deadline: three by errors of the harness and one by the leader's count, all fixed, and three of those below. About 20,000 seeds ran on earlier builds.
+Seven missed a deadline: three by errors of the harness, one by the leader's count and one by [failed snapshot sources](snapshot-beside-replay.md#when-all-sources-fail), all fixed, and two of those below. About 20,000 seeds ran on earlier builds.
 Any change of a message changes the draws, so these are described rather than numbered.
 
 | Still open | Seen | Cause |
 | --- | --- | --- |
-| No finality for 25 s | Once in 27,600 | A validator that the quorum needs proves a cheaper snapshot, and both sources then fail. `displacesReplay` stays true, so replay gets one range per 5 slots. Ending the pause once no source `isReliable` contradicts `TestReplayPausesBesideACheaperSnapshotThatNeverArrives`. |
 | After a full turnover, a validator does not copy old IDs within 40 slots, although a third of the stake has them | Twice in 39,000 | Not traced. `lacksAvailableIDs` may expect too much under version 5. |
 | The target of 4 slots is missed, within the promised 8 | Once in 27,600, and rarely under version 4 | After four failed views, leaders alternate with a mass restart, which a silent Byzantine candidate fails. |
 | `TestRandomForks` expects a report that nobody can make | Once in 400 | The only two hosts that had finalized one branch were both restored. The check must excuse that. |
+
+## A mutant that the switch left alive
+
+`recovery behind the checkpoint` removes the engine's check and the stored height of version 4's recovery. Its test had moved to version 5, whose catch-up has its own stored height.
+Running it under version 4 did not suffice: replies from all validators no longer end a recovery, so the founder waited for a third reason. The version 4 case now confirms the
+empty disk, which leaves only the checkpoint. `catch-up behind the checkpoint` is the same mutant for version 5.
 
 ## The lab's checker
 

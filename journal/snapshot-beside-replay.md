@@ -23,3 +23,19 @@ intact node, it takes 9.1, 9.6 and 9.1 s.
 
 **Not built.** Nodes could pass on the parts of a snapshot that they are still downloading. One source would then send it once, and not once per node. That matters
 when hundreds of nodes are restored beside a few intact ones. Today a node becomes a source only after it has installed the snapshot.
+
+## When all sources fail
+
+One of 27,600 seeds had no finality for 25 s. A validator that the quorum needed had proven a cheaper snapshot, and both sources then failed. The pause still applied, so healthy
+peers delivered one range per 5 slots.
+
+| The pause is suspended while | Result |
+| --- | --- |
+| No source `isReliable`, or no part has arrived | Fails `TestReplayPausesBesideACheaperSnapshotThatNeverArrives`, whose only peer is the source. Replay would compete for that peer, as above. |
+| No source is connected | Not tried: a silent source stays connected. |
+| No part has arrived for 2 slots, and a peer that is not a source claims the next block | Chosen. That test is unchanged. |
+
+In `TestReplayFromOtherPeersResumesWhenAllSnapshotSourcesFail`, the node replayed 24 of 101 blocks in 4 slots before, and all of them now, with a silent source and with a disconnected one.
+The download keeps its parts, and the next part restores the pause. The original seed no longer draws this case.
+
+**Cost, not measured.** On an own link so slow that no 64 KiB part completes in 2 slots, replay competes with the download. A source that sends one part every 2 slots still keeps the pause.

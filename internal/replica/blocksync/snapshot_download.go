@@ -42,6 +42,8 @@ type snapshotDownload struct {
 
 	// slowAt is when the node asks for offers again. Progress postpones it.
 	slowAt time.Duration
+	// lastPartAt is when the last verified part arrived, or else when the offer was proven.
+	lastPartAt time.Duration
 	// isBusy is set while a lane or the chain uses the download.
 	isBusy bool
 }
@@ -59,9 +61,24 @@ func (y *stateSync) startDownload(group offerGroup) {
 	}
 }
 
-// displacesReplay reports whether a proven snapshot is being fetched because it is cheaper than replay.
-func (y *stateSync) displacesReplay() bool {
+// isFetchingCheaperSnapshot reports whether a proven snapshot is being fetched because it is cheaper than replay.
+func (y *stateSync) isFetchingCheaperSnapshot() bool {
 	return y.download != nil && y.download.writer != nil && y.download.isCheaper
+}
+
+// displacesReplay reports whether replay must be throttled. It need not be while the download is
+// stalled and a peer that is not one of its sources claims the next block.
+func (y *stateSync) displacesReplay() bool {
+	if !y.isFetchingCheaperSnapshot() {
+		return false
+	}
+	d := y.download
+	if y.isDownloadComplete() || y.ctx.Elapsed()-d.lastPartAt < y.tuning.ReplayStallTimeout {
+		return true
+	}
+	return !slices.ContainsFunc(y.listPeersAt(y.getTipHeight()+1), func(peer wire.Peer) bool {
+		return y.isUsable(peer) && !slices.Contains(d.sources, peer)
+	})
 }
 
 func (y *stateSync) isDownloadComplete() bool {
@@ -109,7 +126,7 @@ func (y *stateSync) advanceDownload() {
 
 func (y *stateSync) endDownload() {
 	d := y.download
-	if y.displacesReplay() {
+	if y.isFetchingCheaperSnapshot() {
 		y.replay.restartReplay()
 	}
 	d.stepsTask.Cancel()
@@ -149,7 +166,7 @@ func (y *stateSync) fetchPart(d *snapshotDownload, index int) *pendingPart {
 		Validate: func(_ wire.Peer, data *snapshotPart, finish func(error)) {
 			y.ctx.RunChecked(loop.LaneSync, func() error { return d.offer.checkPart(index, *data) }, func(err error) {
 				if finish(err); err == nil {
-					part.data = *data
+					part.data, d.lastPartAt = *data, y.ctx.Elapsed()
 					y.recordProgress(d)
 					y.advanceDownload()
 				}

@@ -82,3 +82,27 @@ func TestShortGapOfLargeBlocksTakesASnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayFromOtherPeersResumesWhenAllSnapshotSourcesFail(t *testing.T) {
+	t.Parallel()
+	for name, isDisconnected := range map[string]bool{"silent": false, "disconnected": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1, getTestChain())
+			source, client := c.startNodes(1, longHeight)[0], c.startNodes(1, 0)[0]
+			c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindSyncResponse }
+			c.requireWithinSlots(6, "snapshot download", client.stateSync.displacesReplay)
+			c.Filter = func(message *looptest.Message) bool {
+				return message.From != source.Peer && message.Kind != wire.KindSnapshotResponse
+			}
+			if isDisconnected {
+				source.Stop()
+			}
+			c.startNodes(1, longHeight) // This peer serves blocks, and offers no snapshot.
+			c.RunFor(4 * client.Context.Slot)
+			if client.executedCount != longHeight {
+				t.Fatalf("the node replayed %d blocks in 4 slots, expected %d", client.executedCount, longHeight)
+			}
+		})
+	}
+}

@@ -53,7 +53,7 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 		}
 		return err
 	}, func(err error) {
-		if d.writer = writer; err != nil {
+		if d.writer, d.lastPartAt = writer, y.ctx.Elapsed(); err != nil {
 			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", err)
 			y.rejectOffer(d)
 		} else if y.handleWriteError(writeErr); y.displacesReplay() {

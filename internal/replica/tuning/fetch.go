@@ -66,6 +66,7 @@ type Fetch struct {
 	MaxEarlyBatchBytes int
 	EarlyBatchLifetime time.Duration
 	// ReplayStallTimeout without progress of replay makes any newer snapshot worthwhile.
+	// The same time without a snapshot part suspends DisplacedReplayPause, if other peers have the blocks.
 	ReplayStallTimeout time.Duration
 	// DisplacedReplayPause separates the ranges that are replayed while a cheaper snapshot needs the same sources and cores.
 	DisplacedReplayPause time.Duration
