@@ -57,3 +57,11 @@ Those cases now wait for `confirm-intact`. The rest is 1,260 lines in package `r
 
 The design estimated 600 new lines against 1,900 deleted. Consensus, the peers' table and the signer have instead grown by about 1,700 lines, and will be about even once that package is gone.
 The estimate left out store failures, catching up, and the report of a wait.
+
+## 640 real processes
+
+One run each of `640/power-cut-with-absent.toml` and its persistent form, on 32 cores with a load average of up to 226, missed the limit of 4 slots after the total reboot: 4.15 and 4.44.
+The cut of the 200 largest stayed within it in both. The load generator itself lagged by up to 7.9 s, so these deadlines decide nothing, and neither gap was traced.
+
+The second run also showed that four validators with intact disks were `active` 52 blocks behind. A registered process stops waiting for a quorum after one slot, as after a pause, and on crowded cores
+it probably had no peer by then. Its reads are `behind` by the age of its block, so no answer was wrong. It is a known issue.
