@@ -44,8 +44,16 @@ One race was found on paper: a concurrent run of the same message can settle bet
 
 The design refused a message that was created before the upgrade. A later export of such a payment, with a new `UETR` and no `EndToEndId`, would have passed. So a payment that is dated before the upgrade is refused too,
 unless its `EndToEndId` is unused. A tester found that a pacs.008 without a date still passed, because the content digest falls back to the day of creation and this check did not. Both now use the same day.
-One case stays open: an export with a new `UETR` and a later date that keeps only its `TxId`. Version 5 finds that by the transaction digest, which version 4 never stored. Refusing every such message for 27 days would stop
-all interbank payments without an `EndToEndId`, and finding the `TxId`'s hash in old memos takes the history search that this design removes. A transfer of version 4 confirms a message only if it is not older than that message.
+A transfer of version 4 confirms a message only if it is not older than that message.
+
+The last case was an export with a new `UETR` and a later date that keeps only its `TxId`. Version 5 finds that by the transaction digest, which version 4 never stored.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every such message for 27 days | Stops all interbank payments without an `EndToEndId`, also of members that never paid one. |
+| Find the `TxId`'s hash in old memos | Unsafe. The fixtures show that 3c61a0d hashed the `UETR` there, that 469af79 has no tag, and that a memo does not name its release. |
+| Index old memos on the node | A storage format for a need of 27 days. |
+| Read the member's statement of those days once per file, and refuse on an equal payee and amount under any UETR | Chosen. The set is closed, so it needs no lease. Beyond 100,000 entries, or without the statement, it becomes the first option. |
 
 The programs of all four releases paid the files in `internal/cli/testdata/releases`. Each home was then upgraded, and this release paid nothing again. Their transfers are the fixtures of CI.
 On four validators that were upgraded one by one, the 5a69bec9 command paid tables and messages until the activation. This one paid tables throughout, and messages afterwards.

@@ -165,6 +165,43 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 	}
 }
 
+// Version 4 has paid the first export under its UETR, which the second does not have.
+func TestLaterExportThatKeepsOnlyItsTransactionID(t *testing.T) {
+	const day = 24 * time.Hour
+	for name, test := range map[string]struct {
+		paymentAge time.Duration
+		export     testPayment
+		isRefused  bool
+	}{
+		"no EndToEndId":     {2 * day, testPayment{}, true},
+		"reused EndToEndId": {2 * day, testPayment{endToEndID: "RENT"}, true},
+		"own EndToEndId":    {2 * day, testPayment{endToEndID: "FEE"}, false},
+		"another amount":    {2 * day, testPayment{amount: "9.00"}, false},
+		"next month":        {30 * day, testPayment{}, false},
+	} {
+		for _, isOffline := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", offline ", isOffline), func(t *testing.T) {
+				f, _ := newVersion4Fixture(t, time.Now().Add(-test.paymentAge), apitest.NewTransfer("RENT", 1_00),
+					apitest.NewTransfer(formatUETR(1), 900_00))
+				flags := f.formatOwnerFlags()
+				f.activateVersion5()
+				test.export.transactionID, test.export.uetrNumber = "kept", 2
+				message := addCreationTime(test.export.formatPacs008(), time.Now())
+				err := f.sendMessage(message, flags, isOffline)
+				if test.isRefused {
+					if err == nil || !strings.Contains(err.Error(), formatUETR(1)) {
+						t.Fatalf("error is %v, expected a refusal that names the first export", err)
+					}
+					f.requirePaidAmount(901_00)
+					err = f.sendMessage(message, flags+" --confirm-new "+f.writeFile([]byte(formatUETR(2))), isOffline)
+				}
+				apitest.AssertEqual(t, "error", err, nil)
+				f.requireOutput(ExitSuccess, "receipt member-0 "+formatUETR(2), "settled")
+			})
+		}
+	}
+}
+
 func TestIntegerIsRefusedOnlyAfterAPaidFormWithItsPayeeAndAmount(t *testing.T) {
 	f, flags := newVersion4Fixture(t, time.Now(), apitest.NewTransfer("000123", 900_00),
 		apitest.NewTransfer("124.0", 5_00))

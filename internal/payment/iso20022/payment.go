@@ -20,6 +20,9 @@ const (
 
 var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}$`)
 
+// IsUETR reports whether text has the form of a UETR.
+func IsUETR(text string) bool { return uetrPattern.MatchString(text) }
+
 // References are the content of a payment's PmtId. The XML tags are those of a status report.
 type References struct {
 	InstructionID string `xml:"OrgnlInstrId,omitempty" json:"instr_id,omitzero"`

@@ -58,8 +58,8 @@ func NewRow(id string) *Payment {
 // IsRow reports whether p belongs to a table.
 func (p *Payment) IsRow() bool { return p.References == iso20022.References{} }
 
-// computeResendStart returns the time before which a transfer is not this payment. It is zero if any can be.
-func (p *Payment) computeResendStart() time.Time {
+// ComputeResendStart returns the time before which a transfer is not this payment. It is zero if any can be.
+func (p *Payment) ComputeResendStart() time.Time {
 	times := slices.DeleteFunc([]time.Time{p.CreationTime, p.RequestedTime}, time.Time.IsZero)
 	if len(times) == 0 {
 		return time.Time{}
@@ -72,7 +72,7 @@ func (p *Payment) ListIDs(transfer *types.Transfer, activationTime time.Time) []
 	if p.IsRow() {
 		return listIntegerForms(transfer.ID)
 	}
-	if p.computeResendStart().After(activationTime) {
+	if p.ComputeResendStart().After(activationTime) {
 		return nil
 	}
 	r := p.References
@@ -116,7 +116,7 @@ func (p *Payment) mayBeSamePayment(transfer *types.Transfer, receipt *types.Rece
 	// Customers reuse an EndToEndId, and an InstrId is unique only within its message.
 	isReusable := receipt.ID != p.References.TransactionID &&
 		(receipt.ID == p.References.EndToEndID || receipt.ID == p.References.InstructionID)
-	return !isReusable || !receipt.BlockTime.Before(p.computeResendStart())
+	return !isReusable || !receipt.BlockTime.Before(p.ComputeResendStart())
 }
 
 // getDayStart returns the start of the day that the content digest covers, or zero if the message has no time.
@@ -128,16 +128,20 @@ func (p *Payment) getDayStart() time.Time {
 	return time.Date(year, month, day, 0, 0, 0, 0, p.CreationTime.Location())
 }
 
+// mayHaveOtherID reports whether an earlier release may have paid another export of p under that export's UETR.
+// Each export that keeps its EndToEndId has that ID, unless another payment had used it.
+func (p *Payment) mayHaveOtherID(uses []Use) bool {
+	return p.References.EndToEndID == "" ||
+		slices.ContainsFunc(uses, func(use Use) bool { return use.ID == p.References.EndToEndID })
+}
+
 // CheckAge fails if an earlier release may have paid another export of transfer before activationTime, under an ID
 // that ListIDs cannot know. That is so for an earlier message, and for a new export of a payment of an earlier date.
 func (p *Payment) CheckAge(transfer *types.Transfer, activationTime time.Time, uses []Use) error {
-	// Each export that keeps its EndToEndId has that ID, unless another payment had used it.
-	mayHaveOtherID := p.References.EndToEndID == "" ||
-		slices.ContainsFunc(uses, func(use Use) bool { return use.ID == p.References.EndToEndID })
 	dayStart := p.getDayStart()
 	isDatedEarlier := !dayStart.IsZero() && dayStart.Before(activationTime) &&
 		p.CreationTime.Before(activationTime.Add(maxResendDelay))
-	if (p.CreationTime.IsZero() || !p.CreationTime.Before(activationTime)) && (!mayHaveOtherID || !isDatedEarlier) {
+	if (p.CreationTime.IsZero() || !p.CreationTime.Before(activationTime)) && (!p.mayHaveOtherID(uses) || !isDatedEarlier) {
 		return nil
 	}
 	return fmt.Errorf("id %q predates the upgrade to protocol version 5 at %s, so an earlier release may have paid "+

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/payment/iso20022"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,17 +30,4 @@ func TestUndatedExportOfTheUpgradesDayIsRefused(t *testing.T) {
 			t.Errorf("%+v: error is %v", test, err)
 		}
 	}
-}
-
-// Version 4 has paid the first export under its UETR, which the second does not have.
-func TestLaterExportThatKeepsOnlyItsTransactionIDIsRefused(t *testing.T) {
-	const title = "A new export of a payment of version 4 can be paid again."
-	knownissue.ExpectFailure(t, title, "expected a refusal", func(t *testing.T) {
-		nextDay := testActivationTime.AddDate(0, 0, 1)
-		references := iso20022.References{UETR: "new", TransactionID: "kept"}
-		payment := Payment{References: references, CreationTime: nextDay, RequestedTime: nextDay}
-		if payment.CheckAge(&types.Transfer{ID: "new"}, testActivationTime, nil) == nil {
-			t.Error("the export is signed, expected a refusal")
-		}
-	})
 }

@@ -28,6 +28,8 @@ type earlierReleaseCheck struct {
 	mutex sync.Mutex
 	// fingerprintsByHeight has the indexes of the member's items with a fingerprint, for each block that was read.
 	fingerprintsByHeight map[uint64][]uint32
+	// statementIndexes are those of the transfers that only a statement can decide.
+	statementIndexes []int
 }
 
 // checkEarlierReleases sets the results of the transfers at indexes that an earlier release has paid, or may have.
@@ -55,9 +57,34 @@ func (r *Run) checkEarlierReleases(ctx context.Context, indexes []int) error {
 		}
 	}
 	listIDs := func(index int) []string { return r.GetLegacyPayment(index).ListIDs(&r.Transfers[index], c.closingTime) }
-	return r.lookUpRows(ctx, indexes, listIDs, true, func(index int, lookups []client.Lookup) error {
+	err = r.lookUpRows(ctx, indexes, listIDs, true, func(index int, lookups []client.Lookup) error {
 		return c.checkLookups(ctx, index, lookups)
 	})
+	if err != nil || len(c.statementIndexes) == 0 {
+		return err
+	}
+	return c.checkStatement(ctx)
+}
+
+// checkStatement refuses each transfer at statementIndexes that the statement before the upgrade does not exclude.
+func (c *earlierReleaseCheck) checkStatement(ctx context.Context) error {
+	query := client.StatementQuery{Member: c.Member, From: c.closingTime, To: c.closingTime}
+	for _, index := range c.statementIndexes {
+		if start := c.GetLegacyPayment(index).ComputeResendStart(); start.Before(query.From) {
+			query.From = start
+		}
+	}
+	statement := legacy.NewStatement(c.Member, c.Genesis.Decimals)
+	closing, err := c.Client.ReadStatement(ctx, query, func(*client.StatementOpening) error { return nil },
+		statement.AddEntry)
+	if err != nil && !errors.Is(err, legacy.ErrStatementTooLong) && client.GetCode(err) != client.CodePruned {
+		return err
+	}
+	statement.IsComplete = err == nil && closing.IsComplete
+	for _, index := range c.statementIndexes {
+		c.refuseUnconfirmed(index, statement.CheckPayment(c.GetLegacyPayment(index), &c.Transfers[index]))
+	}
+	return nil
 }
 
 func (c *earlierReleaseCheck) checkLookups(ctx context.Context, index int, lookups []client.Lookup) error {
@@ -84,16 +111,22 @@ func (c *earlierReleaseCheck) checkLookups(ctx context.Context, index int, looku
 		}
 		uses, cause = append(uses, use), cmp.Or(cause, payment.CheckUse(transfer, use, decimals))
 	}
-	c.refuseUnconfirmed(index, uses, cause)
+	isPayable := func() bool { return !c.Results[index].isDecided() }
+	if cause == nil && !payment.IsRow() && isPayable() && c.isActive {
+		cause = payment.CheckAge(transfer, c.closingTime, uses)
+	}
+	c.refuseUnconfirmed(index, cause)
+	if isPayable() && !c.ConfirmedIDs[transfer.ID] && payment.NeedsStatement(uses) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.statementIndexes = append(c.statementIndexes, index)
+	}
 	return nil
 }
 
-// refuseUnconfirmed decides a transfer that no receipt confirms. cause, unless nil, names one of uses that may be it.
-func (c *earlierReleaseCheck) refuseUnconfirmed(index int, uses []legacy.Use, cause error) {
+// refuseUnconfirmed decides a transfer that no receipt confirms. cause, unless nil, says why it may have been paid.
+func (c *earlierReleaseCheck) refuseUnconfirmed(index int, cause error) {
 	payment, transfer, result := c.GetLegacyPayment(index), &c.Transfers[index], &c.Results[index]
-	if cause == nil && !payment.IsRow() && !result.isDecided() && c.isActive {
-		cause = payment.CheckAge(transfer, c.closingTime, uses)
-	}
 	switch {
 	case !payment.IsRow() && !c.isActive:
 		*result = newRefusal(ReasonEarlierRelease, errBeforeVersion5)
