@@ -16,8 +16,8 @@ import (
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"

@@ -19,7 +19,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

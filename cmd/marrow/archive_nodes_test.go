@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/testing/testnet"
 )

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 const runbookBackupPath = "/backups/monday"

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 func TestNodesAndCommandsKeepTheirCheckpoints(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/digeststore/postgrestest"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 func createSingleNodeHome(t *testing.T) (_ *workspace, directory string) {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 // Half of the stake answers and has no later block. Second hosts beyond a partition could have finalized some.

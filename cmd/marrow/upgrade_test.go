@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )

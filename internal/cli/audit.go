@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/storage/checkpointfile"

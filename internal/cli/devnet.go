@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 func (a *app) newDevnetCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/cli/ceremony"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/ceremony"
 	"marlowe.example/marrow/types"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/successor"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )

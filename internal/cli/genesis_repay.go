@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/successor"
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"

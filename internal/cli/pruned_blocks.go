@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/types"
 )
 

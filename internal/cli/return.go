@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/successor"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/successor"
 	"marlowe.example/marrow/types"
 )
 

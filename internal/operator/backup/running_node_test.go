@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/testnet"

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/verify"
 )

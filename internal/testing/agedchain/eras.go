@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"

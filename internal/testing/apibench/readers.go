@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 // callPath passes the body of a successful response to consume. A body makes the request a POST.

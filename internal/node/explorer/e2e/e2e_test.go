@@ -17,12 +17,12 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/explorer"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )

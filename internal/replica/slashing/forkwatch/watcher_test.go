@@ -11,8 +11,8 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/resolver"

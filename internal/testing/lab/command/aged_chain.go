@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/agedchain"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/load"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/internal/testing/lab/report"

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/internal/testing/lab/runner"
 	"marlowe.example/marrow/internal/testing/lab/scenario"

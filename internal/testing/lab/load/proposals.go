@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
 )

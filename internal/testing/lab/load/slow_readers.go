@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 // slowReadInterval is the time that a slow reader takes for one event.

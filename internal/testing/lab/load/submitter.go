@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 )
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 )
 

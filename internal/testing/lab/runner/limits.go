@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/internal/testing/lab/report"
 	"marlowe.example/marrow/internal/testing/lab/scenario"

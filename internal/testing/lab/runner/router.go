@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/types"
 )

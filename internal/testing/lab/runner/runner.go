@@ -16,7 +16,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/check"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/lab/load"

@@ -11,8 +11,8 @@ import (
 	"strconv"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli/devnet"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/agedchain"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
 	"marlowe.example/marrow/internal/testing/lab/wan"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/internal/testing/lab/scenario"
 	"marlowe.example/marrow/internal/testing/lab/session"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
-	"marlowe.example/marrow/internal/cli/devnet"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/load"
 	"marlowe.example/marrow/internal/testing/lab/observe"
 	"marlowe.example/marrow/internal/testing/lab/record"

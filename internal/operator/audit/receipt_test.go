@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"marlowe.example/marrow/internal/cli/audit"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/testing/agedchain"
 	"marlowe.example/marrow/internal/testing/testnet"

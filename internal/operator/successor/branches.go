@@ -8,8 +8,8 @@ import (
 	"iter"
 	"slices"
 
-	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/types"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
-	"marlowe.example/marrow/internal/cli/audit"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/storage/archive"
