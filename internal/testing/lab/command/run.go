@@ -22,6 +22,7 @@ import (
 // runFlags are the flags that run and bench share.
 type runFlags struct {
 	outputFlags
+	cpuFlags
 	config     runner.Config
 	keepsHomes bool
 }
@@ -30,7 +31,9 @@ func (f *runFlags) addFlags(flags *pflag.FlagSet) {
 	f.outputFlags.addFlags(flags)
 	flags.StringVar(&f.config.MarrowPath, "marrow", "", "marrow executable (default beside marrow-lab, else built from the checkout, else in PATH)")
 	flags.IntVar(&f.config.BasePort, "base-port", 0, "first of four ports per node (default any free range)")
-	flags.Var((*indexList)(&f.config.CPUs), "cpus", "pins each node to one of these CPUs, in rotation, with taskset")
+	flags.Var(&f.cpus, "cpus", "pins the nodes to these CPUs, in rotation, with taskset")
+	flags.IntSliceVar(&f.coreCounts, "cores-per-node", nil,
+		"pins each node to `N` CPUs, and the load to the others; in a list such as 4,2, the last number repeats")
 	flags.StringVar(&f.config.ProfilePath, "cpu-profile", "", "`FILE` for one validator's CPU profile; its heap profile is FILE"+inject.HeapProfileSuffix)
 	flags.IntVar(&f.config.ProfileNode, "profile-node", 0, "index of the profiled validator")
 	flags.TextVar(&f.config.LogLevel, "log-level", slog.LevelInfo, "the nodes' log `LEVEL`; debug adds each view, timeout and step of a block")
@@ -62,6 +65,8 @@ func newRunCommand() *cobra.Command {
 
 func newBenchCommand() *cobra.Command {
 	var flags runFlags
+	var loadNodes indexList
+	var stakes []uint
 	s := scenario.New()
 	command := &cobra.Command{
 		Use:   "bench",
@@ -70,6 +75,13 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if s.Network.ValidatorCount < 1 || s.Load.Rate == 0 {
 				return markUsageError(errors.New("--validators and --rate must be positive"))
+			}
+			if len(loadNodes) > 0 {
+				s.Groups = map[string]scenario.Group{"load-nodes": {Selector: scenario.Selector{Indexes: loadNodes}}}
+				s.Network.Clients = []string{"load-nodes"}
+			}
+			for _, stake := range stakes {
+				s.Network.Stakes = append(s.Network.Stakes, uint64(stake))
 			}
 			return flags.runScenario(command, "bench", s)
 		},
@@ -81,6 +93,10 @@ func newBenchCommand() *cobra.Command {
 	set.IntVar(&s.Network.MemberCount, "members", 0, "number of signing members (default 640, or one per validator)")
 	set.IntVar(&s.Network.AccountCount, "accounts", 0, "total number of accounts (default 100 per member)")
 	set.DurationVar(&s.Network.Slot.Duration, "slot", 0, "slot duration (default 2s)")
+	set.UintSliceVar(&stakes, "stakes", nil, "each validator's stake (default a range of 100x)")
+	set.Var(&loadNodes, "load-nodes", "the nodes that get the load (default all)")
+	set.DurationVar(&s.Network.Retention.Duration, "retention", 0, "replaces the nodes' retention")
+	set.Uint64Var(&s.Network.GroupBlocks, "group-blocks", 0, "blocks that pruning removes at once (default 1024)")
 	return command
 }
 
@@ -92,6 +108,15 @@ func (f *runFlags) runScenario(command *cobra.Command, name string, s *scenario.
 	config := f.config
 	if count, index := plan.Spec.ValidatorCount, config.ProfileNode; index < 0 || index >= count {
 		return markUsageError(fmt.Errorf("--profile-node is %d, expected 0 to %d", index, count-1))
+	}
+	if len(f.coreCounts) > 0 {
+		if config.AllowedCPUs, err = readAllowedCPUs(); err != nil {
+			return err
+		}
+	}
+	nodeCount := plan.Spec.ValidatorCount + len(plan.Spec.Pairs)
+	if config.NodeCPUs, config.LoadCPUs, err = f.assignCPUs(nodeCount, config.AllowedCPUs); err != nil {
+		return markUsageError(err)
 	}
 	if plan.NeedsRouter() {
 		if err := wan.IsolateProcess(); err != nil {

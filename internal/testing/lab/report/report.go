@@ -41,6 +41,8 @@ type Resources struct {
 	LoadCPUPerTransfer float64 `json:"load_cpu_us_per_transfer"`
 	MaxRSSBytes        uint64  `json:"max_rss_bytes"`
 	StdlibVerify       float64 `json:"stdlib_verify_us"`
+	// NodeCPUPerTransfer has each node's figure, if the nodes have cores of their own.
+	NodeCPUPerTransfer []float64 `json:"node_cpu_us_per_transfer,omitempty"`
 }
 
 // NewReport returns the report of a load's summary.
@@ -116,7 +118,8 @@ func writeFields(text *strings.Builder, part reflect.Value) {
 		return
 	}
 	for field, value := range part.Fields() {
-		switch name := field.Tag.Get("json"); {
+		switch name, option, _ := strings.Cut(field.Tag.Get("json"), ","); {
+		case option == "omitempty" && value.IsZero():
 		case field.Anonymous:
 			writeFields(text, value)
 		case value.CanFloat():

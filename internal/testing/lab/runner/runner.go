@@ -38,8 +38,10 @@ type Config struct {
 	MarrowPath, LabPath string
 	// BasePort, if 0, is the start of any free range.
 	BasePort int
-	// CPUs, unless empty, are assigned to the nodes in rotation, one each.
-	CPUs []int
+	// NodeCPUs, unless empty, has the CPUs of each node.
+	NodeCPUs [][]int
+	// LoadCPUs, unless empty, are this process's CPUs while it sends the load, and AllowedCPUs afterwards.
+	LoadCPUs, AllowedCPUs []int
 	// ProfilePath, unless empty, gets a CPU profile of the node at ProfileNode.
 	ProfilePath string
 	ProfileNode int
@@ -75,7 +77,7 @@ func Run(ctx context.Context, plan *scenario.Plan, config Config) (*report.Histo
 		return nil, err
 	}
 	if usage != nil {
-		history.Resources = usage.summarize(history.SettledCount)
+		history.Resources = usage.summarize(history.SettledCount, len(r.LoadCPUs) > 0)
 	}
 	history.Verdicts, err = check.Run(config.Directory)
 	return history, errors.Join(err, r.checkLimits(history))
@@ -118,6 +120,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 
 	r.Progress.Printf("sending %v transfers/s for %v", r.plan.Load.Rate, r.plan.Duration)
 	r.session.ReportProblem(r.writeConditions())
+	r.session.ReportProblem(pinProcess(ctx, r.LoadCPUs))
 	usage := r.startUsageMeter()
 	start := time.Now()
 	var faults sync.WaitGroup
@@ -131,6 +134,7 @@ func (r *runner) recordHistory(ctx context.Context) (*usageMeter, error) {
 	r.sendLoad(ctx, start)
 	usage = usage.stop()
 	faults.Wait()
+	r.session.ReportProblem(pinProcess(ctx, r.AllowedCPUs))
 	r.ProfilePath = ""
 	r.session.ReportProblem(r.writeConditions())
 

@@ -127,9 +127,10 @@ func (r *runner) addNode(nodeIndex int) error {
 		return err
 	}
 	command := r.buildNodeCommand(nodeIndex)
-	if len(r.CPUs) > 0 {
-		// Without GOMAXPROCS, the runtime sizes itself as on a machine with one CPU.
-		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", strconv.Itoa(r.CPUs[nodeIndex%len(r.CPUs)])}, command...)
+	if len(r.NodeCPUs) > 0 {
+		// Without GOMAXPROCS, the runtime sizes itself as on a machine with only these CPUs.
+		cpuList := formatCPUList(r.NodeCPUs[nodeIndex])
+		command = append([]string{"env", "-u", "GOMAXPROCS", "taskset", "--cpu-list", cpuList}, command...)
 	}
 	r.nodes = append(r.nodes, &managedNode{index: nodeIndex, home: h, startProcess: func() (*process.Process, error) {
 		var prefix []string

@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"crypto/ed25519"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func (m *usageMeter) readUsages() (usages []process.Usage) {
 	return usages
 }
 
-func (m *usageMeter) summarize(settledCount uint64) *report.Resources {
+func (m *usageMeter) summarize(settledCount uint64, listsNodes bool) *report.Resources {
 	toMicroseconds := func(duration time.Duration) float64 { return float64(duration) / float64(time.Microsecond) }
 	getCost := func(index int) float64 {
 		return toMicroseconds(m.after[index].CPUTime-m.before[index].CPUTime) / float64(max(1, settledCount))
@@ -81,6 +82,9 @@ func (m *usageMeter) summarize(settledCount uint64) *report.Resources {
 		resources.CPUPerTransfer += getCost(index) / float64(nodeCount)
 		resources.MaxCPUPerTransfer = max(resources.MaxCPUPerTransfer, getCost(index))
 		resources.MaxRSSBytes = max(resources.MaxRSSBytes, m.after[index].PeakRSSBytes)
+		if listsNodes {
+			resources.NodeCPUPerTransfer = append(resources.NodeCPUPerTransfer, math.Round(100*getCost(index))/100)
+		}
 	}
 	return resources
 }
