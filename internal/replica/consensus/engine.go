@@ -219,6 +219,8 @@ func (e *Engine) advance() {
 	}
 	if finality := e.Chain.Finality(); finality.Header.Height != e.status.GetHeight() {
 		e.status.SetFinality(finality, e.Chain.HasExecutedBlock)
+		e.ctx.Logger.Debug("finalized block", "height", finality.Header.Height, "slot", finality.Header.Slot,
+			"items", finality.Header.OutcomeCount, "waits_ms", e.ctx.Timeline.GetLastDurations())
 		e.recordTip()
 	}
 	e.enterProvenView()

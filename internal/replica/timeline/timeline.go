@@ -3,7 +3,9 @@
 package timeline
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -40,11 +42,22 @@ func (p Phase) String() string {
 type Durations [PhaseCount]time.Duration
 
 // Sum returns the time of all phases.
-func (d *Durations) Sum() (sum time.Duration) {
+func (d Durations) Sum() (sum time.Duration) {
 	for _, duration := range d {
 		sum += duration
 	}
 	return sum
+}
+
+// String lists the phases that took a millisecond or more.
+func (d Durations) String() string {
+	var parts []string
+	for phase, duration := range d {
+		if duration >= time.Millisecond {
+			parts = append(parts, fmt.Sprintf("%v:%d", Phase(phase), duration.Milliseconds()))
+		}
+	}
+	return strings.Join(parts, ",")
 }
 
 // Block describes the wait for one finalization.
@@ -168,6 +181,14 @@ func (r *Recorder) FinishBlock(now, nextDueDelay time.Duration) {
 	r.current, r.chargedUntil = Block{}, now+nextDueDelay
 	r.lateSampleCounts, r.sampleCount = nil, 0
 	r.isStarted, r.hasFinalized = r.view != 0, true
+}
+
+// GetLastDurations returns those of the last finished block.
+func (r *Recorder) GetLastDurations() Durations {
+	if len(r.finished) == 0 {
+		return Durations{}
+	}
+	return r.finished[len(r.finished)-1].Durations
 }
 
 // MeasureDelay returns for how long the unfinished block has been due.

@@ -14,7 +14,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const summaryVersion = 1
+const summaryVersion = 2
 
 // Filter selects payments. The zero value selects all.
 type Filter struct {
@@ -40,6 +40,7 @@ type Summary struct {
 	// Latency runs from the scheduled send time to the verified receipt, and Lag to the actual send.
 	Latency Histogram `json:"latency_ms"`
 	Lag     Histogram `json:"lag_ms"`
+	Seconds Seconds   `json:"seconds"`
 	// BlockHashes let a merge detect shards that saw different blocks at one height.
 	BlockHashes map[uint64]types.Hash `json:"block_hashes"`
 	Problems    []string              `json:"problems"`
@@ -65,14 +66,20 @@ type Figures struct {
 	P50              Milliseconds `json:"p50_ms"`
 	P99              Milliseconds `json:"p99_ms"`
 	Max              Milliseconds `json:"max_ms"`
-	LagP99           Milliseconds `json:"lag_p99_ms"`
-	LagMax           Milliseconds `json:"lag_max_ms"`
+	// WorstP99 is the highest p99 of any 10 s, which start WorstFrom seconds into the run.
+	WorstP99  Milliseconds `json:"worst_10s_p99_ms"`
+	WorstFrom int          `json:"worst_10s_from_s"`
+	LagP99    Milliseconds `json:"lag_p99_ms"`
+	LagMax    Milliseconds `json:"lag_max_ms"`
 	Counts
 	UnfinishedCount uint64 `json:"unfinished_count"`
 }
 
 func newSummary() *Summary {
-	return &Summary{Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, BlockHashes: map[uint64]types.Hash{}}
+	return &Summary{
+		Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, Seconds: Seconds{},
+		BlockHashes: map[uint64]types.Hash{},
+	}
 }
 
 // ParseSummary decodes the JSON form of a summary.
@@ -81,7 +88,7 @@ func ParseSummary(data []byte) (*Summary, error) {
 	if err := strictjson.Decode(data, s); err != nil {
 		return nil, err
 	}
-	if s.Version != summaryVersion || s.Latency == nil || s.Lag == nil || s.BlockHashes == nil || s.End <= s.Start {
+	if s.Version != summaryVersion || s.Latency == nil || s.Lag == nil || s.Seconds == nil || s.BlockHashes == nil || s.End <= s.Start {
 		return nil, fmt.Errorf("not a complete load summary of version %d", summaryVersion)
 	}
 	return s, nil
@@ -124,7 +131,7 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 	}
 	timeline := map[int]Figures{}
 	for second, summary := range bySecond {
-		timeline[second] = summary.ComputeFigures()
+		timeline[second], total.Seconds[second] = summary.ComputeFigures(), newSecond(summary)
 	}
 	return total, timeline, nil
 }
@@ -194,6 +201,7 @@ func (s *Summary) Merge(other *Summary) error {
 	s.MaxUnfinishedCount += other.MaxUnfinishedCount
 	s.Latency.addHistogram(other.Latency)
 	s.Lag.addHistogram(other.Lag)
+	s.Seconds.addSeconds(other.Seconds)
 	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)
 	for height, hash := range other.BlockHashes {
 		if known, isKnown := s.BlockHashes[height]; isKnown && known != hash {
@@ -208,7 +216,10 @@ func (s *Summary) Merge(other *Summary) error {
 func (s *Summary) ComputeFigures() Figures {
 	// A network that falls behind delivers its receipts over a longer period than the load lasts.
 	period := max(time.Millisecond, s.End.Sub(s.Start), s.LastReceipt.Sub(s.FirstReceipt))
+	worstP99, worstFrom := s.Seconds.findWorstInterval()
 	return Figures{
+		WorstP99:         worstP99,
+		WorstFrom:        worstFrom,
 		SettledPerSecond: float64(s.SettledCount) / period.Seconds(),
 		RefusedPerSecond: float64(s.RefusedCount) / max(time.Millisecond, s.End.Sub(s.Start)).Seconds(),
 		P50:              s.Latency.findQuantile(500, s.ScheduledCount),

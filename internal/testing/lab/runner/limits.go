@@ -98,8 +98,8 @@ func (r *runner) checkDelays(history *report.History) (violations []string, err 
 				fmt.Sprintf("%s is %v, expected at most %d", name, actual, limit.Milliseconds()))
 		}
 	}
-	for _, window := range r.plan.Limits.Windows {
-		filter := report.Filter{From: window.From.Duration, Until: window.Until.Duration}
+	for index, window := range r.plan.Limits.Windows {
+		filter := report.Filter{From: window.From.Duration, Until: window.Until.Duration, Nodes: r.plan.WindowNodes[index]}
 		summary, _, err := report.Summarize(r.Directory, filter)
 		if err != nil {
 			return nil, err
@@ -107,6 +107,7 @@ func (r *runner) checkDelays(history *report.History) (violations []string, err 
 		figures := summary.ComputeFigures()
 		history.Windows = append(history.Windows, report.Window{Name: window.Name, Figures: figures})
 		checkDelay(fmt.Sprintf("p99_ms of window %q", window.Name), figures.P99, r.plan.Limits.MaxP99.Duration)
+		checkDelay(fmt.Sprintf("worst_10s_p99_ms of window %q", window.Name), figures.WorstP99, window.MaxWorstP99.Duration)
 	}
 	checkDelay("p99_ms", history.P99, r.plan.Limits.MaxP99.Duration)
 	if history.Recovery, err = report.ReadRecovery(r.Directory, r.honestNodes); history.Recovery != nil {

@@ -175,6 +175,7 @@ func (r *runner) buildManifest() (record.Manifest, error) {
 		return !slices.Contains(r.plan.ClientNodes, nodeIndex)
 	})
 	shard, err := load.NewShard(r.network.Genesis, allNodes, 0, 1)
+	shard.FallbackNodes = r.plan.FallbackNodes
 	if shard.LoadNodes = loadNodes; len(loadNodes) == 0 {
 		err = fmt.Errorf("all %d nodes that clients use misbehave or withdraw", len(r.plan.ClientNodes))
 	}

@@ -25,8 +25,10 @@ const (
 type Plan struct {
 	*Scenario
 	Spec devnet.Spec
-	// ClientNodes are the nodes of Network.Clients.
-	ClientNodes []int
+	// ClientNodes are the nodes of Network.Clients, and FallbackNodes those of Network.Fallbacks.
+	ClientNodes, FallbackNodes []int
+	// WindowNodes has the nodes of each window's Clients.
+	WindowNodes [][]int
 	// Steps are sorted by At, and ties keep the file's order.
 	Steps []*Step
 }
@@ -60,6 +62,11 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 	if plan.ClientNodes, err = r.resolveNodes(s.Network.Clients); err != nil {
 		return nil, fmt.Errorf("network: clients: %w", err)
 	}
+	if len(s.Network.Fallbacks) > 0 {
+		if plan.FallbackNodes, err = r.resolveNodes(s.Network.Fallbacks); err != nil {
+			return nil, fmt.Errorf("network: fallbacks: %w", err)
+		}
+	}
 	for index, fault := range s.Faults {
 		if err := plan.addStep(r, fault); err != nil {
 			return nil, fmt.Errorf("faults[%d]: %w", index, err)
@@ -71,7 +78,7 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(plan.Steps, func(left, right *Step) int { return cmp.Compare(left.At.Duration, right.At.Duration) })
-	return plan, errors.Join(plan.checkRestores(), plan.checkWindows())
+	return plan, errors.Join(plan.checkRestores(), plan.resolveWindows(r))
 }
 
 func (p *Plan) resolveNetwork() (*resolver, error) {
@@ -209,13 +216,18 @@ func (p *Plan) checkRestores() error {
 	return nil
 }
 
-func (p *Plan) checkWindows() error {
+func (p *Plan) resolveWindows(r *resolver) error {
 	for index, window := range cmp.Or(p.Limits, new(Limits)).Windows {
 		from, until := window.From.Duration, cmp.Or(window.Until, p.Duration).Duration
 		if from < 0 || until <= from || until > p.Duration.Duration {
 			return fmt.Errorf("limits: windows[%d]: from %v and until %v do not fit in duration %v",
 				index, from, until, p.Duration)
 		}
+		nodes, err := r.resolveNodes(window.Clients)
+		if err != nil {
+			return fmt.Errorf("limits: windows[%d]: clients: %w", index, err)
+		}
+		p.WindowNodes = append(p.WindowNodes, nodes)
 	}
 	return nil
 }

@@ -57,6 +57,10 @@ type Window struct {
 	Name  string            `toml:"name"`
 	From  tomlfile.Duration `toml:"from"`
 	Until tomlfile.Duration `toml:"until"`
+	// Clients lists the groups whose payments count, by default all.
+	Clients []string `toml:"clients"`
+	// MaxWorstP99 applies to each 10 s of the window.
+	MaxWorstP99 tomlfile.Duration `toml:"max_10s_p99"`
 }
 
 // Network describes the validators. Zero fields take the devnet's defaults.
@@ -80,6 +84,8 @@ type Network struct {
 	Pairs string `toml:"pairs"`
 	// Clients lists the groups that get the load, by default all.
 	Clients []string `toml:"clients"`
+	// Fallbacks, unless empty, lists groups of which each client gets one node as its only other one.
+	Fallbacks []string `toml:"fallbacks"`
 }
 
 // Fault is one action on a set of nodes.
