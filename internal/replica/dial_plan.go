@@ -23,6 +23,7 @@ func (r *Replica) BuildDialPlan() wire.DialPlan {
 			plan.Urgent.Add(node.ID)
 		}
 	}
+	plan.Silent = r.Peers.ListSilent()
 	// The missing peers may have transport keys that only later blocks list.
 	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.Role() == peers.RoleSyncing || !r.Peers.IsQuorumResponsive())
 	return plan

@@ -28,14 +28,14 @@ type connection struct {
 	mesh   *Mesh
 	peer   wire.Peer
 	closed atomic.Bool
-	// isStalled says that the dialer should try to replace the connection.
-	isStalled atomic.Bool
-	liveness  liveness
-	key       ed25519.PublicKey
-	sequence  uint64
-	openedAt  time.Time
-	socket    *socket
-	stream    *tls.Conn
+	// isStalled and isQuiet each say that the dialer should try to replace the connection.
+	isStalled, isQuiet atomic.Bool
+	liveness           liveness
+	key                ed25519.PublicKey
+	sequence           uint64
+	openedAt           time.Time
+	socket             *socket
+	stream             *tls.Conn
 	// The peer would disconnect after a message whose kind is kindCount or higher.
 	kindCount wire.Kind
 
@@ -108,6 +108,10 @@ func newConnection(m *Mesh, s session, peer wire.Peer, sequence uint64) *connect
 	c.outbox.hasWriter = true
 	c.inbox.released = make(chan struct{}, 1)
 	return c
+}
+
+func (c *connection) isWorking() bool {
+	return !c.closed.Load() && !c.isStalled.Load() && !c.isQuiet.Load()
 }
 
 // isPreferredTo breaks the tie between c and a new session with the same peer.

@@ -41,7 +41,7 @@ func (d *dialer) dialAddress(target *dialTarget) error {
 		}
 		d.recordHello(target, remote.sender)
 		m.yieldToInbound(remote.sender)
-		if remote.sender == m.identity || !m.needsConnection(remote.sender, socket, wasUnreachable) {
+		if remote.sender == m.identity || !m.needsConnection(remote.sender, socket, startedAt, wasUnreachable) {
 			disableLinger(socket.Conn)
 			return errRedundant
 		}

@@ -81,6 +81,7 @@ func (m *Mesh) authenticateInbound(pending *inboundHandshake) error {
 		err = fmt.Errorf("%w: %s", errNotListed, remote.sender.Key)
 	}
 	m.inbound.setClaim(pending, remote.sender)
+	m.answerRedial(remote.sender)
 	// A refused dialer gets a hello too, from which it derives its own error message.
 	local := m.newHello()
 	local.refused = err != nil

@@ -42,6 +42,7 @@ func (m *Mesh) monitorLiveness() {
 		case <-time.After(time.Duration(tickNanos - uint64(time.Now().UnixNano())%tickNanos)):
 		}
 		m.stalls.checkConnections()
+		m.checkSilentPeers()
 		tick := uint64(time.Now().UnixNano()) / tickNanos
 		// After a backward clock step the difference wraps around, and every peer is due.
 		for offset := range min(tick-previousTick, heartbeatTicks) {

@@ -221,14 +221,14 @@ func (m *Mesh) findConnection(peer wire.Peer) *connection {
 
 func (m *Mesh) hasWorkingConnection(peer wire.Peer) bool {
 	c := m.findConnection(peer)
-	return c != nil && !c.isStalled.Load()
+	return c != nil && c.isWorking()
 }
 
 func (m *Mesh) countWorkingConnections(node types.NodeID) (count int) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	for _, c := range m.connections[node] {
-		if !c.closed.Load() && !c.isStalled.Load() {
+		if c.isWorking() {
 			count++
 		}
 	}

@@ -47,6 +47,8 @@ type socket struct {
 	input *socketBuffer
 	// receivedBytes counts what Read has returned.
 	receivedBytes atomic.Uint64
+	// lastReadAge is the time from clockOrigin until data last arrived on the established connection.
+	lastReadAge atomic.Int64
 	// hasDataInFlight is set by every write, and cleared once the kernel has no unacknowledged data.
 	hasDataInFlight atomic.Bool
 	// isUnsampled is set by every write, and cleared once Mesh.SampleLink has seen its acknowledgement.
@@ -153,7 +155,15 @@ func (s *socket) fillInput() error {
 	case s.input == nil:
 		return io.EOF
 	}
+	s.lastReadAge.Store(int64(time.Since(clockOrigin)))
 	return nil
+}
+
+// clockOrigin lets an atomic integer hold a time of the monotonic clock.
+var clockOrigin = time.Now()
+
+func (s *socket) getLastReadTime() time.Time {
+	return clockOrigin.Add(time.Duration(s.lastReadAge.Load()))
 }
 
 func (s *socket) Write(data []byte) (int, error) {

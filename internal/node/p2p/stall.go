@@ -33,6 +33,8 @@ const (
 type stallMonitor struct {
 	// stateLossAt is when a stalled connection to a reachable peer was last confirmed.
 	stateLossAt atomic.Pointer[time.Time]
+	// proxyLossAt is the same for a connection on which the kernel saw no stall.
+	proxyLossAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// watched has each connection whose socket.hasDataInFlight is set.
@@ -41,6 +43,8 @@ type stallMonitor struct {
 	// The remaining fields belong to the caller of checkConnections.
 	waiting   map[*connection]progress
 	resumedAt map[types.NodeID]time.Time
+	// quiet has each connection whose isQuiet is set.
+	quiet []*connection
 }
 
 func newStallMonitor() *stallMonitor {
@@ -73,13 +77,13 @@ func (s *stallMonitor) checkConnections() {
 		if current.hasDataInFlight && current.isRetransmitting() && time.Since(current.changedAt) >= minStallDuration {
 			stalled = append(stalled, c)
 		} else {
-			c.setStalled(false)
+			c.setFlag(&c.isStalled, false)
 		}
 	}
 	s.waiting = waiting
 	maps.DeleteFunc(s.resumedAt, func(_ types.NodeID, at time.Time) bool { return time.Since(at) > resumptionPeriod })
 	for _, c := range stalled {
-		c.setStalled(len(stalled) > len(s.resumedAt))
+		c.setFlag(&c.isStalled, len(stalled) > len(s.resumedAt))
 	}
 }
 
@@ -101,8 +105,9 @@ func (s *stallMonitor) takeDueConnections() (due []*connection) {
 	return due
 }
 
-func (c *connection) setStalled(isStalled bool) {
-	if c.isStalled.Swap(isStalled) != isStalled {
+// setFlag changes c.isStalled or c.isQuiet, and tells the dialer.
+func (c *connection) setFlag(flag *atomic.Bool, value bool) {
+	if flag.Swap(value) != value {
 		c.mesh.dialer.handleConnectionChange(c)
 	}
 }
@@ -124,18 +129,22 @@ func (s tcpState) isRetransmitting() bool { return s.retransmissionCount >= minS
 // connection. If it replaces a stalled one, the idle connections have probably been dropped too, and
 // heartbeats expose them before they are needed. That does not follow if remote wasUnreachable:
 // after a partition, packet loss alone keeps one of many connections stalled.
-func (m *Mesh) needsConnection(remote identity, dialed *socket, wasUnreachable bool) bool {
+func (m *Mesh) needsConnection(remote identity, dialed *socket, dialedAt time.Time, wasUnreachable bool) bool {
 	peer, isListed := m.findPeer(remote)
 	c := m.findConnection(peer)
 	if !isListed || c == nil {
 		return true
 	}
-	if !c.confirmStall(dialed) {
+	isHidden := c.isQuiet.Load() && !c.socket.getState().hasDataInFlight
+	if (isHidden && !c.confirmQuiet(dialedAt)) || (!isHidden && !c.confirmStall(dialed)) {
 		return c.closed.Load()
 	}
 	if !wasUnreachable && !m.stalls.hasRecentStateLoss() {
 		m.stalls.stateLossAt.Store(new(time.Now()))
-		m.logWarning("replacing a stalled connection to a reachable peer; a firewall may have lost its state",
+		if isHidden {
+			m.stalls.proxyLossAt.Store(new(time.Now()))
+		}
+		m.logWarning("replacing a stalled connection to a reachable peer; a firewall or proxy may have lost its state",
 			"node", peer.Node)
 		for _, other := range m.listConnections() {
 			other.sendHeartbeat()

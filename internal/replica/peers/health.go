@@ -118,6 +118,16 @@ func (t *Table) IsSilent(node types.NodeID) bool {
 	return preferred != nil && t.isInstanceSilent(preferred)
 }
 
+// ListSilent returns the connected instances whose answer to a probe is long overdue.
+func (t *Table) ListSilent() (silent []wire.Peer) {
+	for _, candidate := range t.connected {
+		if candidate.isProbed && t.isInstanceSilent(candidate) {
+			silent = append(silent, candidate.peer)
+		}
+	}
+	return silent
+}
+
 // HasHaltedPeer reports whether a connected instance claims that a fork has halted it.
 func (t *Table) HasHaltedPeer() bool {
 	return slices.ContainsFunc(t.connected, func(candidate *instance) bool { return candidate.role == RoleHalted })

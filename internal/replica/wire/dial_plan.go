@@ -17,6 +17,8 @@ type DialPlan struct {
 	DeferralDelay time.Duration
 	// PausesDeferred suspends the dials of deferred nodes.
 	PausesDeferred bool
+	// Silent peers are connected, and leave a probe unanswered. The transport checks whether a new connection works.
+	Silent []Peer
 	// NeedsSyncSources allows the download of finalized history from an unlisted key at a listed address.
 	NeedsSyncSources bool
 }
