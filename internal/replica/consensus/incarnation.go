@@ -81,8 +81,8 @@ func (c *core) buildFence() *signer.Fence {
 
 // IsRegistered reports whether the process counts as its key's registered incarnation.
 func (c *core) IsRegistered() bool {
-	fence := c.buildFence()
-	return fence != nil && c.signerState.IsRegistered(fence.Entry)
+	validator := c.findOwnValidator()
+	return validator != nil && c.isFenced() && c.signerState.IsRegistered(validator.Incarnation.ID)
 }
 
 func (c *core) getEntry(node types.NodeID) types.IncarnationID {

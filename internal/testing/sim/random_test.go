@@ -25,6 +25,10 @@ var (
 func TestMain(m *testing.M) {
 	// A run's live heap is a few megabytes, so the default collects far too often.
 	debug.SetGCPercent(800)
+	// Many scripts in parallel have gigabytes of live data.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(10 << 30)
+	}
 	os.Exit(m.Run())
 }
 

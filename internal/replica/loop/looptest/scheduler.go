@@ -1,9 +1,6 @@
 package looptest
 
-import (
-	"container/heap"
-	"time"
-)
+import "time"
 
 type event struct {
 	deadline time.Duration
@@ -11,25 +8,36 @@ type event struct {
 	callback func()
 }
 
-// eventHeap orders events by deadline, then by insertion.
-type eventHeap []event
-
-func (h eventHeap) Len() int { return len(h) }
-
-func (h eventHeap) Less(left, right int) bool {
-	first, second := &h[left], &h[right]
-	return first.deadline < second.deadline || (first.deadline == second.deadline && first.sequence < second.sequence)
+func (e *event) precedes(other *event) bool {
+	return e.deadline < other.deadline || (e.deadline == other.deadline && e.sequence < other.sequence)
 }
 
-func (h eventHeap) Swap(left, right int) { h[left], h[right] = h[right], h[left] }
+// eventHeap orders events by deadline, then by insertion. container/heap would allocate twice per event.
+type eventHeap []event
 
-func (h *eventHeap) Push(value any) { *h = append(*h, value.(event)) }
+func (h *eventHeap) push(added event) {
+	events, index := append(*h, added), len(*h)
+	for ; index > 0 && added.precedes(&events[(index-1)/2]); index = (index - 1) / 2 {
+		events[index] = events[(index-1)/2]
+	}
+	events[index], *h = added, events
+}
 
-func (h *eventHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
-	(*h)[lastIndex], *h = event{}, (*h)[:lastIndex]
-	return last
+func (h *eventHeap) pop() event {
+	events, lastIndex := *h, len(*h)-1
+	first, moved, index := events[0], events[lastIndex], 0
+	for child := 1; child < lastIndex; child = 2*index + 1 {
+		if child+1 < lastIndex && events[child+1].precedes(&events[child]) {
+			child++
+		}
+		if !events[child].precedes(&moved) {
+			break
+		}
+		events[index], index = events[child], child
+	}
+	events[index] = moved
+	events[lastIndex], *h = event{}, events[:lastIndex]
+	return first
 }
 
 // Scheduler runs callbacks in virtual time. The zero value is ready to use.
@@ -42,7 +50,7 @@ type Scheduler struct {
 // Schedule runs callback after delay, and after earlier calls with the same deadline.
 func (s *Scheduler) Schedule(delay time.Duration, callback func()) {
 	s.eventCount++
-	heap.Push(&s.events, event{deadline: s.elapsed + max(delay, 0), sequence: s.eventCount, callback: callback})
+	s.events.push(event{deadline: s.elapsed + max(delay, 0), sequence: s.eventCount, callback: callback})
 }
 
 // Elapsed returns the virtual time.
@@ -62,7 +70,7 @@ func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool 
 			s.elapsed = deadline
 			return condition()
 		}
-		next := heap.Pop(&s.events).(event)
+		next := s.events.pop()
 		s.elapsed = next.deadline
 		next.callback()
 	}

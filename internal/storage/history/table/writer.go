@@ -2,6 +2,9 @@ package table
 
 import "io"
 
+// initialBufferPages is the first size of a buffer, which grows to pagesPerStep. Most tables of a quiet network are small.
+const initialBufferPages = 8
+
 // Writer writes the extents of a new table. After its first error it discards
 // all input, and Flush returns that error.
 type Writer struct {
@@ -20,7 +23,7 @@ type Writer struct {
 // NewWriter returns a Writer that calls yield between steps, and stops if that
 // fails. Only WriteHashed writes to file out of order.
 func NewWriter(file io.WriterAt, fileID uint64, yield func() error) *Writer {
-	return &Writer{file: file, fileID: fileID, yield: yield, buffer: make([]byte, pagesPerStep*pageBytes)}
+	return &Writer{file: file, fileID: fileID, yield: yield, buffer: make([]byte, initialBufferPages*pageBytes)}
 }
 
 // reserveExtent skips pageCount pages between two extents, and returns them with
@@ -28,7 +31,7 @@ func NewWriter(file io.WriterAt, fileID uint64, yield func() error) *Writer {
 func (w *Writer) reserveExtent(pageCount uint64) (*Writer, Extent) {
 	w.flushBuffer()
 	reserved := *w
-	reserved.buffer = make([]byte, min(pageCount, pagesPerStep)*pageBytes)
+	reserved.buffer = make([]byte, initialBufferPages*pageBytes)
 	w.pageNumber += pageCount
 	return &reserved, w.EndExtent()
 }
@@ -39,6 +42,10 @@ func (w *Writer) endPage() {
 	sealPage(w.getPage(), w.fileID, w.pageNumber, w.length)
 	w.pageNumber, w.length = w.pageNumber+1, 0
 	if w.bufferedBytes += pageBytes; w.bufferedBytes < len(w.buffer) {
+		return
+	}
+	if len(w.buffer) < pagesPerStep*pageBytes {
+		w.buffer = append(w.buffer, make([]byte, min(3*len(w.buffer), pagesPerStep*pageBytes-len(w.buffer)))...)
 		return
 	}
 	w.flushBuffer()
