@@ -121,3 +121,22 @@ func TestNewIncarnationKeepsItsWatermarks(t *testing.T) {
 		t.Error("the victim lacks the second block, so its watermark was not what stopped it")
 	}
 }
+
+// The process keeps its incarnation, and reaches no peer, or only one that is as far behind.
+func TestRestartedValidatorIsNotActiveBeforeItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	for _, isolatedCount := range []int{1, 2} {
+		s := NewScript(t, Config{Stakes: EqualStakes(7)})
+		restarted := s.Hosts[0]
+		heal := s.Isolate(s.Hosts[:isolatedCount]...)
+		restarted.Kill()
+		s.WaitForBlocks(12, s.Hosts[2:]...)
+		missedHeight := s.Height()
+		restarted.Start()
+		s.requireNoSignatureFor(8*Slot, restarted)
+		heal()
+		if s.WaitForRole(peers.RoleActive, restarted); restarted.Height() < missedHeight {
+			t.Errorf("the validator is active at height %d, expected at least %d", restarted.Height(), missedHeight)
+		}
+	}
+}

@@ -43,8 +43,7 @@ func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
 	}
 	isQuorumReached, maxHeight := in.ReadClaims()
 	hasHigherClaim := maxHeight > in.Height
-	// A registered process has all that its key has signed, so its start is like the end of a pause.
-	if !c.hasReachedQuorum && (isQuorumReached || (in.IsRegistered && !hasHigherClaim && in.Now >= values.ClaimTimeout)) {
+	if !c.hasReachedQuorum && isQuorumReached {
 		c.hasReachedQuorum, c.reachedQuorumAt = true, in.Now
 	}
 	if !c.hasReachedQuorum {

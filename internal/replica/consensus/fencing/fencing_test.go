@@ -188,7 +188,7 @@ func TestCatchUpWaitsForAQuorumAndForProvenBlocks(t *testing.T) {
 	}{
 		"level":                 {CatchUpInput{}, true, height, []bool{true}},
 		"no_quorum":             {CatchUpInput{}, false, height, []bool{false, false, false}},
-		"registered_no_quorum":  {CatchUpInput{IsRegistered: true}, false, height, []bool{false, true}},
+		"registered_no_quorum":  {CatchUpInput{IsRegistered: true}, false, height, []bool{false, false, false}},
 		"registered_but_behind": {CatchUpInput{IsRegistered: true}, false, height + 1, []bool{false, false, false}},
 		"unproven_claim":        {CatchUpInput{}, true, height + 1, []bool{false, true}},
 		"proven_claim":          {CatchUpInput{ProvenHeight: height + 1}, true, height + 1, []bool{false, false, false}},
