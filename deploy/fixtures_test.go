@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -25,7 +26,7 @@ import (
 // TestMain lets the test binary run as `marrow status`.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "status" {
-		os.Exit(cli.Execute(cli.NewRootCommand()))
+		os.Exit(app.Execute(cli.NewRootCommand()))
 	}
 	m.Run()
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/replica"
@@ -147,7 +147,7 @@ func TestForkRunbookStartsASuccessorThatPaysNothingAgain(t *testing.T) {
 		runShell(t, firm, blocks[installBlock])
 		startShell(t, firm, blocks[startBlock])
 	}
-	if fields := decodeFields(t, runProgram(t, cli.ExitFailure, "marrow audit --json firm4/node")); fields["disputed"] != true {
+	if fields := decodeFields(t, runProgram(t, app.ExitFailure, "marrow audit --json firm4/node")); fields["disputed"] != true {
 		t.Errorf("audit of a halted home is %v, expected disputed", fields)
 	}
 	t.Setenv("MARROW_GENESIS", "firm4/successor/genesis.json")
@@ -188,7 +188,7 @@ func checkSuccessorGenesis(t *testing.T, predecessor, successor *types.Genesis) 
 func checkPaymentFiles(t *testing.T, commonHeight uint64, keyFlag string) {
 	const statement = "marrow statement member0/* --csv"
 	writeSettledPayments(t, "before.csv", "firm4/node", 1, commonHeight)
-	if output := runProgram(t, cli.ExitUnknownOutcome, "marrow pay --json before.csv"+keyFlag); !bytes.Contains(output, []byte("already used")) {
+	if output := runProgram(t, app.ExitUnknownOutcome, "marrow pay --json before.csv"+keyFlag); !bytes.Contains(output, []byte("already used")) {
 		t.Errorf("the file from before the fork gives %s, expected that an ID is already used", output)
 	}
 	if count := bytes.Count(runProgram(t, 0, statement), []byte(",transfer,")); count != 0 {
@@ -285,6 +285,6 @@ func checkCursors(t *testing.T) {
 	const watch = "marrow watch member0/* --json --timeout 2s --cursor "
 	cursor := regexp.MustCompile(`"cursor": ?"(.*?)"`).FindSubmatch(runProgram(t, 0, "marrow statement member0/* --json"))[1]
 	runProgram(t, 0, watch+string(cursor))
-	runProgram(t, cli.ExitFailure, watch+"5:0")
-	runProgram(t, cli.ExitFailure, watch+"5")
+	runProgram(t, app.ExitFailure, watch+"5:0")
+	runProgram(t, app.ExitFailure, watch+"5")
 }

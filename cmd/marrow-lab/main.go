@@ -5,10 +5,10 @@ import (
 	"os"
 
 	"marlowe.example/marrow/internal/base/process"
-	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/testing/lab/command"
 )
 
 func init() { process.RaiseNodeTimerSlack() }
 
-func main() { os.Exit(cli.Execute(command.NewRootCommand())) }
+func main() { os.Exit(app.Execute(command.NewRootCommand())) }

@@ -19,6 +19,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -32,7 +33,7 @@ const nodeProgramVariable = "TEST_NODE_PROGRAM"
 func TestMain(m *testing.M) {
 	switch {
 	case filepath.Base(os.Args[0]) == "marrow" || (os.Getenv(nodeProgramVariable) == "marrow" && os.Args[1] == "node"):
-		os.Exit(cli.Execute(cli.NewRootCommand()))
+		os.Exit(app.Execute(cli.NewRootCommand()))
 	case len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-"):
 		main()
 	default:
@@ -97,7 +98,7 @@ func TestDevnetServesShardedLoadWithoutOneNodeAndReopens(t *testing.T) {
 	basePort, err := devnet.FindBasePort(8)
 	requireSuccess(t, err)
 	child, output := startDevnet(t, fmt.Sprint("--slot 500ms --base-port ", basePort))
-	runProgram(t, cli.ExitFailure, "marrow devnet")
+	runProgram(t, app.ExitFailure, "marrow devnet")
 	processID, err := strconv.Atoi(string(regexp.MustCompile(`node 0: .* process (\d+)`).FindSubmatch(output)[1]))
 	requireSuccess(t, err)
 	requireSuccess(t, syscall.Kill(processID, syscall.SIGKILL))
@@ -111,7 +112,7 @@ func TestDevnetServesShardedLoadWithoutOneNodeAndReopens(t *testing.T) {
 	}
 	shards.Wait()
 	runProgram(t, 0, "marrow-lab check shard0 shard1")
-	runProgram(t, cli.ExitFailure, "marrow-lab check shard1 --misbehaving 2")
+	runProgram(t, app.ExitFailure, "marrow-lab check shard1 --misbehaving 2")
 	if fields := decodeFields(t, runProgram(t, 0, "marrow-lab summarize --json shard0 shard1/summary.json")); fields["settled_count"] != 200.0 || fields["retried_count"] == 0.0 {
 		t.Errorf("figures are %v, expected 200 settled transfers, some after a retry", fields)
 	}
@@ -143,7 +144,7 @@ func TestSignedVotesFormValidEvidence(t *testing.T) {
 	enterWorkspace(t)
 	runProgram(t, 0, "marrow devnet --init-only")
 	const signVote = "marrow-lab sign-vote --home marrow-devnet/nodes/2 "
-	runProgram(t, cli.ExitUsage, signVote+"--source-round 2 --target-round 2")
+	runProgram(t, app.ExitUsage, signVote+"--source-round 2 --target-round 2")
 	outer, outerErr := verify.ParseDocument(runProgram(t, 0, signVote+"--source-round 0 --target-round 18446744073709551615"))
 	inner, innerErr := verify.ParseDocument(runProgram(t, 0, signVote+"--source-round 1 --target-round 2 --target-hash "+strings.Repeat("ab", 32)))
 	network, err := devnet.Open(devnet.DefaultDirectory)

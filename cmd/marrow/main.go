@@ -8,8 +8,9 @@ import (
 	_ "marlowe.example/marrow/internal/base/initialheap"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 )
 
 func init() { process.RaiseNodeTimerSlack() }
 
-func main() { os.Exit(cli.Execute(cli.NewRootCommand())) }
+func main() { os.Exit(app.Execute(cli.NewRootCommand())) }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
 )
 
 func TestDishonestNodeDeniesNoSettledPayment(t *testing.T) {
@@ -41,11 +42,11 @@ func TestDishonestNodeDeniesNoSettledPayment(t *testing.T) {
 				"pay " + f.writeFile([]byte("id,to,amount\nrent,member-1/0,5.00\n")) + keyFlag,
 			}
 			for _, command := range commands {
-				f.runCommand(ExitSuccess, command)
+				f.runCommand(app.ExitSuccess, command)
 			}
 			falsifyAnswers(f)
 			for _, command := range commands {
-				f.runCommand(ExitUnknownOutcome, command)
+				f.runCommand(app.ExitUnknownOutcome, command)
 			}
 		})
 	}

@@ -11,6 +11,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -33,7 +34,7 @@ func TestNodeCannotSubstituteItsKeyForThatOfThePayee(t *testing.T) {
 	}))
 	defer byzantineNode.Close()
 	f.node.URL = byzantineNode.URL
-	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(formatInterbankMessage(1))+flags, "do not match the state root")
+	f.requireOutput(app.ExitUnknownOutcome, "pay "+f.writeFile(formatInterbankMessage(1))+flags, "do not match the state root")
 	f.requirePaidAmount(0)
 }
 
@@ -45,7 +46,7 @@ func TestMalformedDetailsDoNotFailAStatement(t *testing.T) {
 	encrypter.EncryptDetails(&transfers[1], []byte("\x40unterminated"))
 	transfers[2].Details, transfers[3].Details = transfers[0].Details, "\xff"
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, transfers...))
-	message := f.runCommand(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(f.network.MemberKeys[1]))
+	message := f.runCommand(app.ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(f.network.MemberKeys[1]))
 	for text, expectedCount := range map[string]int{"<Ntry>": 4, "Ann Birch": 1, "<AddtlTxInf>the details": 3} {
 		if count := strings.Count(message, text); count != expectedCount {
 			t.Errorf("%q occurs %d times, expected %d in %s", text, count, expectedCount, message)

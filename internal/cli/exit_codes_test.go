@@ -13,6 +13,11 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/genesiscmd"
+	"marlowe.example/marrow/internal/cli/paycmd"
+	"marlowe.example/marrow/internal/cli/querycmd"
+	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -22,7 +27,7 @@ import (
 
 // writeSigned returns the path of a document for 'tx submit'.
 func (f *reportingFixture) writeSigned(transfers ...types.Transfer) string {
-	document := testnet.Must(newTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(time.Minute, transfers...)))
+	document := testnet.Must(submit.NewTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(time.Minute, transfers...)))
 	return f.writeFile(testnet.Must(json.Marshal(document)))
 }
 
@@ -38,7 +43,7 @@ func TestNodeErrorNeverDeniesASettledTransfer(t *testing.T) {
 			f := newReportingFixture(t)
 			f.network.StartFinalizing()
 			submit := "submit " + f.writeSigned(apitest.NewTransfer("a", 1_00))
-			f.runCommand(ExitSuccess, submit)
+			f.runCommand(app.ExitSuccess, submit)
 			keyFlag := f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 				if r.URL.Path != failure.path {
 					node.ServeHTTP(w, r)
@@ -48,10 +53,10 @@ func TestNodeErrorNeverDeniesASettledTransfer(t *testing.T) {
 				w.WriteHeader(problem.Status)
 				_ = json.NewEncoder(w).Encode(problem)
 			})
-			f.runCommand(ExitUnknownOutcome, submit)
-			f.runCommand(ExitUnknownOutcome, "receipt member-0 a")
-			f.runCommand(ExitUnknownOutcome, "pay "+f.writeFile([]byte("id,to,amount\na,member-1/0,1.00\n"))+keyFlag)
-			f.requireOutput(ExitUnknownOutcome, "transfer --json --id a --to member-1 --amount 1"+keyFlag, `"status": "unknown"`)
+			f.runCommand(app.ExitUnknownOutcome, submit)
+			f.runCommand(app.ExitUnknownOutcome, "receipt member-0 a")
+			f.runCommand(app.ExitUnknownOutcome, "pay "+f.writeFile([]byte("id,to,amount\na,member-1/0,1.00\n"))+keyFlag)
+			f.requireOutput(app.ExitUnknownOutcome, "transfer --json --id a --to member-1 --amount 1"+keyFlag, `"status": "unknown"`)
 		})
 	}
 }
@@ -66,10 +71,10 @@ func TestOutputErrorNeverDeniesSettledTransfers(t *testing.T) {
 	path := f.writeSigned(apitest.NewTransfers("a", 2)...)
 	for _, isJSON := range []bool{false, true} {
 		a := f.newApp(fullDisk{})
-		a.isJSON = isJSON
-		command := a.newSubmitCommand()
+		a.IsJSON = isJSON
+		command := paycmd.NewSubmitCommand(a)
 		command.SetContext(t.Context())
-		apitest.AssertEqual(t, "exit code", getExitCode(command.RunE(command, []string{path})), ExitUnknownOutcome)
+		apitest.AssertEqual(t, "exit code", app.GetExitCode(command.RunE(command, []string{path})), app.ExitUnknownOutcome)
 	}
 	f.requirePaidAmount(2)
 }
@@ -79,20 +84,20 @@ func TestNewCheckpointDoesNotEndAWatch(t *testing.T) {
 	f.settleAt(f.network.Now(), "first")
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	var watching *connection
+	var watching *app.Connection
 	a := f.newApp(writerFunc(func(data []byte) (int, error) {
-		watching.config.OnCheckpoint(new(verify.Checkpoint))
-		if watching.timer.Stop() {
+		watching.Config.OnCheckpoint(new(verify.Checkpoint))
+		if watching.Timer.Stop() {
 			t.Error("a checkpoint has started the timeout of a watch without --timeout")
 		}
 		cancel()
 		return len(data), nil
 	}))
-	a.isJSON = true
-	err := a.callNodes(ctx, func(ctx context.Context, c *connection) error {
+	a.IsJSON = true
+	err := a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error {
 		// With --checkpoint, the user's checkpoint file is not written.
-		watching, a.checkpointPath = c, "checkpoint.json"
-		return a.watchEntries(ctx, c, types.SelectMember("member-1"), "")
+		watching, a.CheckpointPath = c, "checkpoint.json"
+		return querycmd.WatchEntries(ctx, a, c, types.SelectMember("member-1"), "")
 	})
 	apitest.AssertEqual(t, "error", err, nil)
 }
@@ -104,24 +109,24 @@ func (w writerFunc) Write(data []byte) (int, error) { return w(data) }
 func TestZeroTimeIsNotAnOpenEnd(t *testing.T) {
 	f := newReportingFixture(t)
 	for _, flags := range []string{"--to 0001-01-01T00:00:00Z", "--to 0001-01-01", "--day 0000-12-31"} {
-		f.requireOutput(ExitUsage, "statement member-1/0 "+flags, "0001-01-01")
+		f.requireOutput(app.ExitUsage, "statement member-1/0 "+flags, "0001-01-01")
 	}
-	f.runCommand(ExitSuccess, "statement member-1/0 --from 0001-01-01")
+	f.runCommand(app.ExitSuccess, "statement member-1/0 --from 0001-01-01")
 }
 
 func TestGenesisIsNeverTakenFromALoopbackNode(t *testing.T) {
 	f := newReportingFixture(t)
 	a := f.newApp(fullDisk{})
-	a.genesisPath = ""
-	err := a.callWithGenesis(t.Context(), func(context.Context, *connection) error { return nil })
-	apitest.AssertEqual(t, "exit code", getExitCode(err), ExitUsage)
+	a.GenesisPath = ""
+	err := a.CallWithGenesis(t.Context(), func(context.Context, *app.Connection) error { return nil })
+	apitest.AssertEqual(t, "exit code", app.GetExitCode(err), app.ExitUsage)
 }
 
 func TestHaltedNodeWithoutAReportServesEarlierReceipts(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleAt(f.network.Now(), "first")
 	f.node.HaltOnFork(2)
-	f.requireOutput(ExitSuccess, "receipt member-0 first --timeout 10s", "Receipt verified")
+	f.requireOutput(app.ExitSuccess, "receipt member-0 first --timeout 10s", "Receipt verified")
 }
 
 func TestRemovedKeyNeverDeniesASettledFile(t *testing.T) {
@@ -129,16 +134,16 @@ func TestRemovedKeyNeverDeniesASettledFile(t *testing.T) {
 	f.network.StartFinalizing()
 	oldKeyFlag, newKeyPath := " --key "+f.writeKey(f.network.MemberKeys[0]), f.writeKey(f.network.DeriveKey("owner", 0))
 	pay := "pay " + f.writeFile([]byte("id,to,amount\nrent,member-1/0,5.00\n"))
-	f.runCommand(ExitSuccess, pay+oldKeyFlag)
-	f.runCommand(ExitSuccess, "member keys --new-owner-key "+newKeyPath+oldKeyFlag)
-	f.requireOutput(ExitUnknownOutcome, pay+oldKeyFlag, "with a current key")
-	f.runCommand(ExitSuccess, pay+" --key "+newKeyPath)
+	f.runCommand(app.ExitSuccess, pay+oldKeyFlag)
+	f.runCommand(app.ExitSuccess, "member keys --new-owner-key "+newKeyPath+oldKeyFlag)
+	f.requireOutput(app.ExitUnknownOutcome, pay+oldKeyFlag, "with a current key")
+	f.runCommand(app.ExitSuccess, pay+" --key "+newKeyPath)
 	f.requirePaidAmount(5_00)
 
-	repay := f.newApp(io.Discard).newRepayCommand()
+	repay := genesiscmd.NewRepayCommand(f.newApp(io.Discard))
 	repay.SetContext(t.Context())
 	directory := t.TempDir()
 	testnet.Must(0, os.Rename(f.writeGenesisFile(), filepath.Join(directory, home.GenesisFile)))
 	testnet.Must(0, repay.ParseFlags(strings.Fields(oldKeyFlag)))
-	apitest.AssertEqual(t, "exit code of repay", getExitCode(repay.RunE(repay, []string{directory})), ExitUnknownOutcome)
+	apitest.AssertEqual(t, "exit code of repay", app.GetExitCode(repay.RunE(repay, []string{directory})), app.ExitUnknownOutcome)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -68,9 +69,9 @@ func TestStatementWithAFalseTransferFails(t *testing.T) {
 			f := newReportingFixture(t)
 			f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice-1", 111_11, 0))
 			f.editResponses("/statement", edit)
-			f.requireOutput(ExitFailure, "statement member-1/0 --json", "invalid response")
+			f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "invalid response")
 			// CSV needs no batch, and the error must come from the entry, not only from the closing balance.
-			f.requireOutput(ExitFailure, "statement member-1/0 --csv", "1:0")
+			f.requireOutput(app.ExitFailure, "statement member-1/0 --csv", "1:0")
 		})
 	}
 }
@@ -82,7 +83,7 @@ func TestStatementHasBothPaymentsOfARepeatedID(t *testing.T) {
 		f.network.FinalizeBlockAfter(time.Minute, nil)
 	}
 	f.settleAt(f.network.Now(), "rent")
-	if output := f.runCommand(ExitSuccess, "statement member-1/3 --json"); strings.Count(output, `"id":"rent"`) != 2 {
+	if output := f.runCommand(app.ExitSuccess, "statement member-1/3 --json"); strings.Count(output, `"id":"rent"`) != 2 {
 		t.Errorf("output is %s, expected two entries with the ID rent", output)
 	}
 }
@@ -93,9 +94,9 @@ func TestFalseProposalIsNeitherShownNorSigned(t *testing.T) {
 	f.network.FinalizeBlock(f.network.SignOperation(1, 0, &types.Operation{ID: "p", Kind: types.OperationCreateProposal, Proposal: suspension}))
 	f.network.FinalizeBlock()
 	f.network.StartFinalizing()
-	f.requireOutput(ExitSuccess, "proposal show 1", "suspend member-1")
+	f.requireOutput(app.ExitSuccess, "proposal show 1", "suspend member-1")
 	keyFlag := f.editResponses("/v1/proposals", strings.NewReplacer(`"suspend"`, `"resume"`).Replace)
 	for _, commandLine := range []string{"proposal show 1", "proposal list", "proposal approve 1" + keyFlag} {
-		f.requireOutput(ExitUnknownOutcome, commandLine, "differs from the proven one")
+		f.requireOutput(app.ExitUnknownOutcome, commandLine, "differs from the proven one")
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -65,7 +66,7 @@ func TestFalseBalanceIsRefused(t *testing.T) {
 		"balance member-1/1 --height 0", "balance member-1/* --height 0", "statement deposit/1",
 	}
 	for _, command := range commands {
-		if output := f.runCommand(ExitSuccess, command+" --json"); !regexp.MustCompile(`proven": ?true`).MatchString(output) {
+		if output := f.runCommand(app.ExitSuccess, command+" --json"); !regexp.MustCompile(`proven": ?true`).MatchString(output) {
 			t.Errorf("%s: output is %s, expected a proven balance", command, output)
 		}
 	}
@@ -74,7 +75,7 @@ func TestFalseBalanceIsRefused(t *testing.T) {
 	f.editResponses("/balances", falsifyAmounts)
 	for range 2 {
 		for _, command := range commands {
-			f.requireOutput(ExitFailure, command, "but the proven balance is")
+			f.requireOutput(app.ExitFailure, command, "but the proven balance is")
 		}
 		f.advanceBeyondProofs()
 	}
@@ -86,10 +87,10 @@ func TestNodeCannotAvoidTheProofOfTheLatestBalance(t *testing.T) {
 	f.advanceBeyondProofs()
 	for _, height := range []string{"0", "1"} {
 		f.replaceParameter("/v1/accounts/", "height", height)
-		f.requireOutput(ExitSuccess, "balance member-1/0", "has 1000333.11")
+		f.requireOutput(app.ExitSuccess, "balance member-1/0", "has 1000333.11")
 	}
 	f.refuseRequests("/v1/balance-proof", client.CodeNotFound)
-	f.requireOutput(ExitFailure, "balance member-1/0", "serves no proof")
+	f.requireOutput(app.ExitFailure, "balance member-1/0", "serves no proof")
 }
 
 // A node that starts at a snapshot has no proof until its next block, and a halted node gets none.
@@ -97,11 +98,11 @@ func TestHaltedNodeWithoutAProofServesOnlyEarlierBalances(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleCredits()
 	f.refuseRequests("/v1/balance-proof", client.CodeHalted)
-	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
-	f.requireOutput(ExitSuccess, "statement member-1/0 --json --to "+f.network.Genesis.SlotEnd(2).Format(time.RFC3339Nano), `"closing_proven":false`)
+	f.requireOutput(app.ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
+	f.requireOutput(app.ExitSuccess, "statement member-1/0 --json --to "+f.network.Genesis.SlotEnd(2).Format(time.RFC3339Nano), `"closing_proven":false`)
 	// A halted node's latest block is disputed, whatever the answer says.
-	f.requireOutput(ExitUnknownOutcome, "balance member-1/0", "disputed")
-	f.requireOutput(ExitUnknownOutcome, "statement member-1/0", "disputed")
+	f.requireOutput(app.ExitUnknownOutcome, "balance member-1/0", "disputed")
+	f.requireOutput(app.ExitUnknownOutcome, "statement member-1/0", "disputed")
 }
 
 func TestOldBalanceNeedsNoPrunedEntries(t *testing.T) {
@@ -110,9 +111,9 @@ func TestOldBalanceNeedsNoPrunedEntries(t *testing.T) {
 	f.advanceBeyondProofs()
 	f.refuseRequests("/v1/entries", client.CodePruned)
 	// No honest node has pruned a block of the last day.
-	f.requireOutput(ExitFailure, "balance member-1/0 --height 1", "pruned")
+	f.requireOutput(app.ExitFailure, "balance member-1/0 --height 1", "pruned")
 	f.network.FinalizeBlockAfter(24*time.Hour, nil)
-	f.requireOutput(ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
+	f.requireOutput(app.ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
 }
 
 func TestNodeWithoutProofsServesAVersion3Network(t *testing.T) {
@@ -120,9 +121,9 @@ func TestNodeWithoutProofsServesAVersion3Network(t *testing.T) {
 	f.advanceBeyondProofs()
 	f.refuseRequests("/v1/balance-proof", client.CodeNotFound)
 	f.refuseRequests("/excerpt", client.CodeNotFound)
-	f.requireOutput(ExitSuccess, "balance member-1/0 --json", `"proven": false`)
-	f.requireOutput(ExitSuccess, "statement member-1/0 --json", `"closing_proven":false`)
-	f.requireOutput(ExitSuccess, "statement member-1/0", "reward")
+	f.requireOutput(app.ExitSuccess, "balance member-1/0 --json", `"proven": false`)
+	f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", `"closing_proven":false`)
+	f.requireOutput(app.ExitSuccess, "statement member-1/0", "reward")
 }
 
 func TestStatementWithAnOmittedEntryFails(t *testing.T) {
@@ -133,19 +134,19 @@ func TestStatementWithAnOmittedEntryFails(t *testing.T) {
 		},
 		"false opening balance": func(f *reportingFixture) string {
 			f.omitEntries("2:0", "111.11", "333.11")
-			return " --from " + formatTime(f.network.Now())
+			return " --from " + app.FormatTime(f.network.Now())
 		},
 		"old period": func(f *reportingFixture) string {
 			f.omitEntries("2:0", "333.11", "111.11")
 			f.advanceBeyondProofs()
-			return " --to " + formatTime(f.network.Genesis.SlotEnd(3))
+			return " --to " + app.FormatTime(f.network.Genesis.SlotEnd(3))
 		},
 		"late opening": func(f *reportingFixture) string {
-			f.replaceParameter("/statement", "from", formatTime(f.network.Now()))
-			return " --from " + formatTime(f.network.Genesis.Time)
+			f.replaceParameter("/statement", "from", app.FormatTime(f.network.Now()))
+			return " --from " + app.FormatTime(f.network.Genesis.Time)
 		},
 		"early closing": func(f *reportingFixture) string {
-			f.replaceParameter("/statement", "to", formatTime(f.network.Now()))
+			f.replaceParameter("/statement", "to", app.FormatTime(f.network.Now()))
 			return ""
 		},
 	} {
@@ -154,7 +155,7 @@ func TestStatementWithAnOmittedEntryFails(t *testing.T) {
 			f.settleCredits()
 			flags := falsifyStatement(f)
 			for _, command := range []string{"statement member-1/0", "statement member-1/* --csv", "statement member-1/0 --json", camtCommand + "member-1/0"} {
-				f.requireOutput(ExitFailure, command+flags, "invalid response")
+				f.requireOutput(app.ExitFailure, command+flags, "invalid response")
 			}
 		})
 	}
@@ -163,9 +164,9 @@ func TestStatementWithAnOmittedEntryFails(t *testing.T) {
 func TestFalseRewardIsRefused(t *testing.T) {
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.BlockReward = 10_00 })
 	f.advanceBeyondProofs()
-	f.requireOutput(ExitSuccess, "statement member-1/0 --json", `"validator":1`)
+	f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", `"validator":1`)
 	f.editResponses("/statement", strings.NewReplacer(`"validator":1`, `"validator":0`).Replace)
-	f.requireOutput(ExitFailure, "statement member-1/0", "no matching receipt or block")
+	f.requireOutput(app.ExitFailure, "statement member-1/0", "no matching receipt or block")
 }
 
 // runForDetailsProofs runs test with a version whose details need their batch, and with one that has a DetailsTree.
@@ -187,23 +188,23 @@ func TestFalseDetailsAreRefused(t *testing.T) {
 	for name, replacement := range map[string]string{"replaced": `"details":"eHl6",`, "removed": ""} {
 		runForDetailsProofs(t, name, func(f *reportingFixture) {
 			root := f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "other", 1, 0), f.signWithDetails("abc")).Block.Results.DetailsRoot
-			f.requireOutput(ExitSuccess, "statement member-1/0 --json", `"details":"YWJj"`)
+			f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", `"details":"YWJj"`)
 			keyFlag := f.editResponses("/statement", strings.NewReplacer(`"details":"YWJj",`, replacement).Replace)
 			for _, command := range []string{"statement member-1/0 --json", camtCommand + "member-1/0" + keyFlag} {
-				f.requireOutput(ExitFailure, command, "no matching receipt or block")
+				f.requireOutput(app.ExitFailure, command, "no matching receipt or block")
 			}
 			if root == (types.Hash{}) {
 				f.editResponses("/excerpt", strings.NewReplacer("abc", "xyz").Replace)
 			} else {
 				f.editResponses("/excerpt", strings.NewReplacer(string(root[:]), strings.Repeat("x", len(root))).Replace)
 			}
-			f.requireOutput(ExitFailure, "statement member-1/0 --json", "match its header")
+			f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "match its header")
 		})
 	}
 	runForDetailsProofs(t, "added", func(f *reportingFixture) {
 		f.network.FinalizeBlock(f.signWithDetails(""))
 		f.editResponses("/statement", strings.NewReplacer(`"id":`, `"details":"eHl6","id":`).Replace)
-		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+		f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
 	})
 }
 
@@ -214,11 +215,11 @@ func TestDetailsOfADuplicateAreRefused(t *testing.T) {
 		for _, batch := range block.Batches {
 			excerpt.BatchHashes = append(excerpt.BatchHashes, sha256.Sum256(batch))
 		}
-		f.requireOutput(ExitSuccess, "statement member-1/0 --json", "YWJj")
+		f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", "YWJj")
 		f.editResponses("/statement", strings.NewReplacer("YWJj", "eHl6").Replace)
-		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+		f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
 		f.editResponses("/excerpt", func(string) string { return string(codec.Encode(&excerpt)) })
-		f.requireOutput(ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
+		f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "no matching receipt or block")
 	})
 }
 
@@ -238,7 +239,7 @@ func TestProofOfDetailsNeedsNoBatch(t *testing.T) {
 	})
 	// The node reads the blocks from memory, and later from its store.
 	for range 2 {
-		f.requireOutput(ExitSuccess, "statement member-1/1 --json", `"details":"YWJj"`)
+		f.requireOutput(app.ExitSuccess, "statement member-1/1 --json", `"details":"YWJj"`)
 		f.advanceBeyondProofs()
 	}
 }
@@ -249,10 +250,10 @@ func TestOldBalancesOfAnAccountWithFewEntriesAreProven(t *testing.T) {
 	f.network.FinalizeBlock(f.network.SignTransfer(1, 1, "to-itself", 5, 0))
 	f.advanceBeyondProofs()
 	for _, account := range []string{"member-1/0", "member-1/1", "member-1/*", "treasury/0"} {
-		f.requireOutput(ExitSuccess, "balance --height 1 --json "+account, `"proven": true`)
-		command := "statement --json " + account + " --to " + formatTime(f.network.Genesis.SlotEnd(3))
-		f.requireOutput(ExitSuccess, command, `"closing_proven":true`)
-		f.requireOutput(ExitSuccess, command+" --from "+formatTime(f.network.Genesis.SlotEnd(2)), `"opening_proven":true`)
+		f.requireOutput(app.ExitSuccess, "balance --height 1 --json "+account, `"proven": true`)
+		command := "statement --json " + account + " --to " + app.FormatTime(f.network.Genesis.SlotEnd(3))
+		f.requireOutput(app.ExitSuccess, command, `"closing_proven":true`)
+		f.requireOutput(app.ExitSuccess, command+" --from "+app.FormatTime(f.network.Genesis.SlotEnd(2)), `"opening_proven":true`)
 	}
 }
 
@@ -261,7 +262,7 @@ func TestFalseOldOpeningBalanceIsRefused(t *testing.T) {
 	f.settleCredits()
 	f.advanceBeyondProofs()
 	f.omitEntries("2:0", "111.11", "333.11")
-	f.runCommand(ExitFailure, "statement member-1/0 --json --from "+formatTime(f.network.Genesis.SlotEnd(2)))
+	f.runCommand(app.ExitFailure, "statement member-1/0 --json --from "+app.FormatTime(f.network.Genesis.SlotEnd(2)))
 }
 
 func TestFalseOldBalanceWithAnOmittedLaterEntryIsRefused(t *testing.T) {
@@ -270,7 +271,7 @@ func TestFalseOldBalanceWithAnOmittedLaterEntryIsRefused(t *testing.T) {
 	f.advanceBeyondProofs()
 	f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "333.11").Replace)
 	f.replaceParameter("/v1/entries", "cursor", "2")
-	f.runCommand(ExitFailure, "balance member-1/0 --json --height 1")
+	f.runCommand(app.ExitFailure, "balance member-1/0 --json --height 1")
 }
 
 func TestOmittedCountedEntryIsRefused(t *testing.T) {
@@ -279,18 +280,18 @@ func TestOmittedCountedEntryIsRefused(t *testing.T) {
 	f.advanceBeyondProofs()
 	f.editResponses("/v1/accounts/", strings.NewReplacer("111.11", "333.11").Replace)
 	f.replaceParameter("/v1/entries", "cursor", "1")
-	f.requireOutput(ExitFailure, "balance member-1/0 --height 1", "but the proven count is 2")
+	f.requireOutput(app.ExitFailure, "balance member-1/0 --height 1", "but the proven count is 2")
 }
 
 func TestStatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 	f := newReportingFixture(t)
 	f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice", 5, 0), f.network.SignTransfer(1, 0, "refund", 5, 0))
 	f.omitEntries("1:0|1:1")
-	f.requireOutput(ExitFailure, "statement member-1/0 --json", "but the proven count is 2")
+	f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "but the proven count is 2")
 	f.advanceBeyondProofs()
-	f.requireOutput(ExitFailure, "statement member-1/* --to "+formatTime(f.network.Genesis.SlotEnd(2)), "but the proven count is 2")
+	f.requireOutput(app.ExitFailure, "statement member-1/* --to "+app.FormatTime(f.network.Genesis.SlotEnd(2)), "but the proven count is 2")
 	f.replaceParameter("/v1/stream/entries", "cursor", "1")
-	f.requireOutput(ExitFailure, "watch member-1/0 --timeout 20s", "but the proven count is 2")
+	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 20s", "but the proven count is 2")
 }
 
 func TestStatementCannotCloseBeforeTheNodesOwnProof(t *testing.T) {
@@ -300,10 +301,10 @@ func TestStatementCannotCloseBeforeTheNodesOwnProof(t *testing.T) {
 		genesisStatement.CompareAndSwap(nil, &body)
 		return *genesisStatement.Load()
 	})
-	f.runCommand(ExitSuccess, "statement member-1/0")
+	f.runCommand(app.ExitSuccess, "statement member-1/0")
 	f.settleCredits()
 	f.advanceBeyondProofs()
-	f.requireOutput(ExitFailure, "statement member-1/0", "ends at height 0, but block 22 is final")
+	f.requireOutput(app.ExitFailure, "statement member-1/0", "ends at height 0, but block 22 is final")
 }
 
 func TestStatementContinuesIfItsProofIsLate(t *testing.T) {
@@ -313,7 +314,7 @@ func TestStatementContinuesIfItsProofIsLate(t *testing.T) {
 			f.settleCredits()
 			advanceOnce := sync.OnceFunc(f.advanceBeyondProofs)
 			f.editResponses("/statement", func(body string) string { advanceOnce(); return body })
-			output := f.runCommand(ExitSuccess, "statement --json "+account)
+			output := f.runCommand(app.ExitSuccess, "statement --json "+account)
 			if !json.Valid([]byte(output)) || !strings.Contains(output, `"closing_height":22`) {
 				t.Errorf("output is %s, expected one statement that closes at height 22", output)
 			}
@@ -335,7 +336,7 @@ func TestFalseOldBalanceWithoutCountedEntriesIsRefused(t *testing.T) {
 				hideEntries(f)
 				f.advanceBeyondProofs()
 				f.omitEntries("2:0", "111.11", "333.11")
-				f.runCommand(ExitFailure, "statement member-1/0 --json --from "+formatTime(f.network.Genesis.SlotEnd(2)))
+				f.runCommand(app.ExitFailure, "statement member-1/0 --json --from "+app.FormatTime(f.network.Genesis.SlotEnd(2)))
 			})
 		})
 	}
@@ -346,7 +347,7 @@ func TestVersion3StatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 		f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version = 3 })
 		f.network.FinalizeBlock(f.network.SignTransfer(0, 1, "invoice", 5, 0), f.network.SignTransfer(1, 0, "refund", 5, 0))
 		f.omitEntries("1:0|1:1")
-		f.runCommand(ExitFailure, "statement member-1/0 --json")
+		f.runCommand(app.ExitFailure, "statement member-1/0 --json")
 	})
 }
 
@@ -354,7 +355,7 @@ func TestWatchWithAnOmittedEntryFails(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleCredits()
 	f.replaceParameter("/v1/stream/entries", "cursor", "1")
-	f.requireOutput(ExitFailure, "watch member-1/0 --timeout 20s", "but the proven balance is")
+	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 20s", "but the proven balance is")
 }
 
 func TestResumedWatchWithAnOmittedOldEntryFails(t *testing.T) {
@@ -362,8 +363,8 @@ func TestResumedWatchWithAnOmittedOldEntryFails(t *testing.T) {
 	f.settleCredits()
 	f.advanceBeyondProofs()
 	f.replaceParameter("/v1/stream/entries", "cursor", "2")
-	f.requireOutput(ExitFailure, "watch member-1/0 --cursor 1:0 --timeout 20s", "but the proven balance is")
-	f.requireOutput(ExitFailure, "watch member-1/0 --cursor 1 --timeout 20s", "but the proven balance is")
+	f.requireOutput(app.ExitFailure, "watch member-1/0 --cursor 1:0 --timeout 20s", "but the proven balance is")
+	f.requireOutput(app.ExitFailure, "watch member-1/0 --cursor 1 --timeout 20s", "but the proven balance is")
 }
 
 func TestCamtStatementBeforeAForkIsUndisputed(t *testing.T) {
@@ -377,8 +378,8 @@ func TestCamtStatementBeforeAForkIsUndisputed(t *testing.T) {
 	for range 2 {
 		for _, account := range []string{"member-1/0", "member-1/*"} {
 			command := camtCommand + account + " --key " + f.writeKey(f.network.MemberKeys[1]) + " --to "
-			f.requireOutput(ExitSuccess, command+formatTime(f.network.Genesis.SlotEnd(2)), "<Ntry>")
-			f.requireOutput(ExitUnknownOutcome, command+formatTime(f.network.Genesis.SlotEnd(3)), "disputed")
+			f.requireOutput(app.ExitSuccess, command+app.FormatTime(f.network.Genesis.SlotEnd(2)), "<Ntry>")
+			f.requireOutput(app.ExitUnknownOutcome, command+app.FormatTime(f.network.Genesis.SlotEnd(3)), "disputed")
 		}
 		f.advanceBeyondProofs()
 	}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
@@ -30,10 +32,10 @@ func newFork(t *testing.T, scenario forktest.Scenario) *forktest.Fork {
 func writeBranchHomes(t *testing.T, fork *forktest.Fork) {
 	for index, side := range fork.Sides {
 		directory := fmt.Sprint("side", index)
-		testnet.Must(vfs.Clone(fork.FS, vfs.Default, side.Directory, getStoreDirectory(directory)))
-		testnet.Must(0, writeGenesis(filepath.Join(directory, home.GenesisFile), fork.Genesis))
+		testnet.Must(vfs.Clone(fork.FS, vfs.Default, side.Directory, nodecmd.GetStoreDirectory(directory)))
+		testnet.Must(0, app.WriteGenesis(filepath.Join(directory, home.GenesisFile), fork.Genesis))
 	}
-	if runOffline(t, (*app).newAuditCommand, "side0 side1") == nil {
+	if runOffline(t, nodecmd.NewAuditCommand, "side0 side1") == nil {
 		t.Fatal("the audit found no fork")
 	}
 }
@@ -42,7 +44,7 @@ func writeBranchHomes(t *testing.T, fork *forktest.Fork) {
 func exportFromBothHomes(t *testing.T, flags string) *types.Genesis {
 	testnet.Must(0, runExport(t, "--home side0 --other-home side1 --fork-report fork-report.json "+flags))
 	testnet.Must(0, runExport(t, "--home side1 --other-home side0 --fork-report fork-report.json --output second "+flags))
-	genesis := testnet.Must(readVerifiedGenesis("successor/genesis.json"))
+	genesis := testnet.Must(app.ReadVerifiedGenesis("successor/genesis.json"))
 	apitest.AssertEqual(t, "hash", testnet.Must(home.ReadGenesis("second/genesis.json")).Hash(), genesis.Hash())
 	return genesis
 }

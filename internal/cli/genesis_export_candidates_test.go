@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
@@ -80,7 +81,7 @@ func TestExportRefusesADamagedCandidateWithoutAnIntactCopy(t *testing.T) {
 	testnet.Must(0, b.Store.AppendBlock(b.AppendBlock(b.SignTransfer(0, 1, transferID, 5, b.NextSlot())).Block, nil))
 	b.writeHome("intact")
 	b.writeHome("damaged")
-	for _, path := range testnet.Must(filepath.Glob(filepath.Join(getStoreDirectory("damaged"), "blocks", "*"))) {
+	for _, path := range testnet.Must(filepath.Glob(filepath.Join(nodecmd.GetStoreDirectory("damaged"), "blocks", "*"))) {
 		content := testnet.Must(os.ReadFile(path))
 		if index := bytes.Index(content, []byte(transferID)); index >= 0 {
 			content[index] ^= 1

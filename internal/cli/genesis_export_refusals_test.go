@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -52,7 +53,7 @@ func TestExportRefusesAHomeThatMayHaveLostItsLatestBlocks(t *testing.T) {
 	appendBlock(side, f.signRotation(f.MemberKeys[4], 1))
 	snapshot := side.Ledger.Snapshot()
 	testnet.Must(0, side.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
-	testnet.Must(vfs.Clone(f.FS, vfs.Default, filepath.Join(side.Directory, "snapshots"), filepath.Join(getStoreDirectory("side1"), "snapshots")))
+	testnet.Must(vfs.Clone(f.FS, vfs.Default, filepath.Join(side.Directory, "snapshots"), filepath.Join(nodecmd.GetStoreDirectory("side1"), "snapshots")))
 	for _, homes := range []string{"--home side0 --other-home side1", "--home side1 --other-home side0"} {
 		requireErrorText(t, runExport(t, homes+" --fork-report fork-report.json"), "lacks the blocks after height 2")
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -39,7 +40,7 @@ func TestExportAfterEachBranchHasRemovedTheOthersValidators(t *testing.T) {
 func TestListOfValidatorIndexesCanStartWithZero(t *testing.T) {
 	for text, isValid := range map[string]bool{"0": true, "0,3": true, "3,0": true, "03": false, "1,03": false} {
 		command, _, _ := NewRootCommand().Find([]string{"genesis", "export"})
-		makeFlagsStrict(command)
+		app.MakeFlagsStrict(command)
 		apitest.AssertEqual(t, "validity of "+text, command.Flags().Set("remove-validator", text) == nil, isValid)
 	}
 }

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -35,8 +37,8 @@ func newHomeBuilder(chain *testchain.Chain) *homeBuilder {
 
 func (b *homeBuilder) writeHome(directory string) {
 	testnet.Must(0, errors.Join(b.Err, b.Store.WriteCheckpoint()))
-	testnet.Must(vfs.Clone(b.fs, vfs.Default, "blocks", getStoreDirectory(directory)))
-	testnet.Must(0, outputFile{path: filepath.Join(directory, home.GenesisFile)}.writeJSON(b.Genesis))
+	testnet.Must(vfs.Clone(b.fs, vfs.Default, "blocks", nodecmd.GetStoreDirectory(directory)))
+	testnet.Must(0, app.OutputFile{Path: filepath.Join(directory, home.GenesisFile)}.WriteJSON(b.Genesis))
 }
 
 func TestExportFromAnArchiveEqualsThatOfAFullHome(t *testing.T) {
@@ -87,7 +89,7 @@ func TestExportFromASuccessorKeepsTheIDsOfBothNetworks(t *testing.T) {
 		b.StoreTransfer(step.home)
 		b.writeHome(step.home)
 		testnet.Must(0, runExport(t, "--height 1 --home "+step.home+" --output "+step.output))
-		network.Genesis = testnet.Must(readVerifiedGenesis(filepath.Join(step.output, home.GenesisFile)))
+		network.Genesis = testnet.Must(app.ReadVerifiedGenesis(filepath.Join(step.output, home.GenesisFile)))
 		network.GenesisHash = network.Genesis.Hash()
 		state := testnet.Must(ledger.Open(network.Genesis, network.Scheme, os.DirFS(step.output), nil))
 		chain = &testchain.Chain{Network: network, Ledger: state, Tip: types.Justification{Header: network.Genesis.Header()}}
@@ -109,7 +111,7 @@ func TestExportFromASuccessorKeepsTheIDsOfBothNetworks(t *testing.T) {
 func TestExportSkipsADamagedSnapshot(t *testing.T) {
 	writeForkedHomes(t)
 	testnet.Must(0, runExport(t, "--home side0 --other-home side1 --fork-report fork-report.json --output intact"))
-	path := testnet.Must(filepath.Glob(filepath.Join(getStoreDirectory("side1"), "snapshots", "*.snapshot")))[0]
+	path := testnet.Must(filepath.Glob(filepath.Join(nodecmd.GetStoreDirectory("side1"), "snapshots", "*.snapshot")))[0]
 	content := testnet.Must(os.ReadFile(path))
 	content[200] ^= 1
 	testnet.Must(0, os.WriteFile(path, content, 0o600))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -205,7 +206,7 @@ func repayAll(t *testing.T, node *apitest.Node, directory string, memberIndexes 
 	isComplete = true
 	for _, index := range memberIndexes {
 		err := runRepayCommand(t, node, fmt.Sprintf("%s --key member-%d.key", directory, index))
-		if isComplete = isComplete && err == nil; err != nil && getExitCode(err) != ExitUnknownOutcome {
+		if isComplete = isComplete && err == nil; err != nil && app.GetExitCode(err) != app.ExitUnknownOutcome {
 			t.Fatalf("repayment of member-%d: %v", index, err)
 		}
 	}

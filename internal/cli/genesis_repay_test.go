@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/genesiscmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -34,15 +36,15 @@ func prepareRepayments(t *testing.T, transfers ...types.Transfer) (f *reportingF
 }
 
 func runRepayCommand(t *testing.T, node *apitest.Node, arguments string) error {
-	a := &app{printer: printer{stdout: io.Discard, stderr: io.Discard}, nodeURLs: []string{node.URL}}
-	return runOffline(t, func(*app) *cobra.Command { return a.newRepayCommand() }, arguments)
+	a := &app.App{Printer: app.Printer{Stdout: io.Discard, Stderr: io.Discard}, NodeURLs: []string{node.URL}}
+	return runOffline(t, func(*app.App) *cobra.Command { return genesiscmd.NewRepayCommand(a) }, arguments)
 }
 
 func TestRepayWaitsForFundsAndPaysOnce(t *testing.T) {
 	f, runRepay := prepareRepayments(t,
 		apitest.NewTransfer("first", testnet.DefaultBalance), apitest.NewTransfer("second", testnet.DefaultBalance))
 	network, node := f.network, f.node
-	apitest.AssertEqual(t, "exit code without funds", getExitCode(runRepay()), ExitUnknownOutcome)
+	apitest.AssertEqual(t, "exit code without funds", app.GetExitCode(runRepay()), app.ExitUnknownOutcome)
 	testnet.Must(node.Client.SubmitAndWait(t.Context(), network.SignTransfer(2, 0, "funding", testnet.DefaultBalance, 0)))
 	for range 2 {
 		apitest.AssertEqual(t, "error", runRepay(), nil)
@@ -53,10 +55,10 @@ func TestRepayWaitsForFundsAndPaysOnce(t *testing.T) {
 
 func TestRepayReservesTheFundsOfAnEarlierTransfer(t *testing.T) {
 	f, runRepay := prepareRepayments(t, apitest.NewTransfer("first", testnet.DefaultBalance+1), apitest.NewTransfer("second", 5))
-	apitest.AssertEqual(t, "exit code without funds", getExitCode(runRepay()), ExitUnknownOutcome)
+	apitest.AssertEqual(t, "exit code without funds", app.GetExitCode(runRepay()), app.ExitUnknownOutcome)
 	f.requirePaidAmount(0)
 	testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(2, 0, "funding", 1, 0)))
-	apitest.AssertEqual(t, "exit code with the funds of the first transfer", getExitCode(runRepay()), ExitUnknownOutcome)
+	apitest.AssertEqual(t, "exit code with the funds of the first transfer", app.GetExitCode(runRepay()), app.ExitUnknownOutcome)
 	f.requirePaidAmount(testnet.DefaultBalance + 1)
 }
 
@@ -65,9 +67,9 @@ func TestRepaySendsAReturnOnlyAfterItsPayment(t *testing.T) {
 		t.Run(fmt.Sprint("paid amount ", amount), func(t *testing.T) {
 			payment := newPayment("invoice", 2, 0, 5)
 			f, runRepay := prepareRepayments(t, payment, types.NewReturn(payment, 1))
-			apitest.AssertEqual(t, "exit code before the payment", getExitCode(runRepay()), ExitUnknownOutcome)
+			apitest.AssertEqual(t, "exit code before the payment", app.GetExitCode(runRepay()), app.ExitUnknownOutcome)
 			testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfers(2, 0, newPayment(payment.ID, 2, 0, amount))))
-			if err := runRepay(); (err == nil) != (amount == payment.Amount) || getExitCode(err) == ExitUnknownOutcome {
+			if err := runRepay(); (err == nil) != (amount == payment.Amount) || app.GetExitCode(err) == app.ExitUnknownOutcome {
 				t.Errorf("error after the payment is %v, expected a failure only for another amount", err)
 			}
 			lookup := testnet.Must(f.node.Client.GetOutcome(t.Context(), "member-0", types.NewReturn(payment, 1).ID))
@@ -86,7 +88,7 @@ func TestRepaySettlesATransactionWhollyOrNotAtAll(t *testing.T) {
 	}
 	t.Run("lack of funds", func(t *testing.T) {
 		f, runRepay := prepareTransaction(t, 2)
-		apitest.AssertEqual(t, "exit code", getExitCode(runRepay()), ExitUnknownOutcome)
+		apitest.AssertEqual(t, "exit code", app.GetExitCode(runRepay()), app.ExitUnknownOutcome)
 		f.requirePaidAmount(0)
 		testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(2, 0, "funding", 5, 0)))
 		apitest.AssertEqual(t, "error", runRepay(), nil)
@@ -95,7 +97,7 @@ func TestRepaySettlesATransactionWhollyOrNotAtAll(t *testing.T) {
 	t.Run("rejected ID", func(t *testing.T) {
 		f, runRepay := prepareTransaction(t, 2)
 		testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfer(0, 1, "leg-2", testnet.DefaultBalance+1, 0)))
-		apitest.AssertEqual(t, "exit code", getExitCode(runRepay()), ExitFailure)
+		apitest.AssertEqual(t, "exit code", app.GetExitCode(runRepay()), app.ExitFailure)
 		f.requirePaidAmount(0)
 	})
 	t.Run("truncated file", func(t *testing.T) {
@@ -145,7 +147,7 @@ func TestRepaySkipsAPaymentWhoseSecondaryIDIsUsed(t *testing.T) {
 			} else {
 				payAgain(f)
 			}
-			if err := runRepay(); err == nil || getExitCode(err) != ExitFailure {
+			if err := runRepay(); err == nil || app.GetExitCode(err) != app.ExitFailure {
 				t.Errorf("error is %v, expected a refusal", err)
 			}
 			f.requirePaidAmount(105)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/proofcmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -26,7 +28,7 @@ func TestOldForkIsObsoleteOnlyAfterItsOffendersLeft(t *testing.T) {
 		side.AppendSteps(make([]forktest.Step, 10)...)
 		set := side.Ledger.Registry().Set
 		checkpoint := &verify.Checkpoint{GenesisHash: fork.GenesisHash, Era: set.Era(), Header: &side.Tip.Header, Validators: set.Validators()}
-		if isObsolete := isForkObsolete(fork.Genesis, checkpoint, &types.ForkReport{Height: 1, Offenders: forktest.Offenders}); isObsolete != haveLeft {
+		if isObsolete := app.IsForkObsolete(fork.Genesis, checkpoint, &types.ForkReport{Height: 1, Offenders: forktest.Offenders}); isObsolete != haveLeft {
 			t.Errorf("isForkObsolete is %v, expected %v", isObsolete, haveLeft)
 		}
 	}
@@ -34,7 +36,7 @@ func TestOldForkIsObsoleteOnlyAfterItsOffendersLeft(t *testing.T) {
 
 func TestOldForkDisputesReceiptsUnlessANodeRuns(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", t.TempDir())
-	t.Setenv(nodeVariable, "")
+	t.Setenv(app.NodeVariable, "")
 	network := apitest.NewNetwork(t, testnet.Config{
 		UseRealBLS: true, Stakes: []uint64{1000_00, 1900_00}, Edit: func(genesis *types.Genesis) { genesis.UnbondingBlocks = 32 },
 	})
@@ -44,14 +46,14 @@ func TestOldForkDisputesReceiptsUnlessANodeRuns(t *testing.T) {
 	}
 	network.FinalizeBlock(network.SignOperation(0, 40, &types.Operation{ID: "part", Kind: types.OperationWithdraw, Amount: 200_00}))
 	network.FinalizeBlock()
-	f.runCommand(ExitSuccess, "block 42")
+	f.runCommand(app.ExitSuccess, "block 42")
 	report := &types.ForkReport{Height: 1, Offenders: []types.NodeID{0}, Evidence: []types.Evidence{}, Branches: []types.FinalityProof{}}
-	apitest.AssertEqual(t, "isForkObsolete", isForkObsolete(network.Genesis, testnet.Must(readUserCheckpoint(network.Genesis)), report), true)
+	apitest.AssertEqual(t, "isForkObsolete", app.IsForkObsolete(network.Genesis, testnet.Must(app.ReadUserCheckpoint(network.Genesis)), report), true)
 	online, offline := f.newApp(io.Discard), f.newApp(io.Discard)
-	offline.nodeURLs = nil
-	offline.recordForkReport(network.Genesis, report)
-	apitest.AssertEqual(t, "disputed height offline", testnet.Must(offline.findDisputedHeight(t.Context(), network.Genesis, 5)), 1)
-	apitest.AssertEqual(t, "disputed height online", testnet.Must(online.findDisputedHeight(t.Context(), network.Genesis, 5)), 0)
+	offline.NodeURLs = nil
+	offline.RecordForkReport(network.Genesis, report)
+	apitest.AssertEqual(t, "disputed height offline", testnet.Must(offline.FindDisputedHeight(t.Context(), network.Genesis, 5)), 1)
+	apitest.AssertEqual(t, "disputed height online", testnet.Must(online.FindDisputedHeight(t.Context(), network.Genesis, 5)), 0)
 }
 
 func TestForkReportWithoutEvidenceIsNotSubmitted(t *testing.T) {
@@ -61,7 +63,7 @@ func TestForkReportWithoutEvidenceIsNotSubmitted(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "fork-report.json")
 	testnet.Must(0, os.WriteFile(path, testnet.Must(json.Marshal(report)), 0o600))
-	if err := new(evidenceFiles).addFile(path); err == nil || !strings.Contains(err.Error(), "without conflicting votes") {
+	if err := new(proofcmd.EvidenceFiles).AddFile(path); err == nil || !strings.Contains(err.Error(), "without conflicting votes") {
 		t.Errorf("error is %v, expected one about a report without conflicting votes", err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -39,13 +41,13 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 	f.network.StartFinalizing()
 	newKey := f.network.DeriveKey("acme", 0)
 	founderKeyFlag, newKeyPath := " --key "+f.writeKey(f.network.MemberKeys[0]), f.writeKey(newKey)
-	f.runCommand(ExitSuccess, "member admit acme --owner-key "+newKeyPath+" --key "+f.writeKey(f.network.CooperativeKey))
+	f.runCommand(app.ExitSuccess, "member admit acme --owner-key "+newKeyPath+" --key "+f.writeKey(f.network.CooperativeKey))
 	newAccount, founderAccount := types.Account{Member: "acme"}, testnet.NewAccount(0, 0)
 	writeSignedByNewMember := func(id string) string {
 		signed := f.network.SignTransaction(newKey, types.Transaction{
 			Member: "acme", Expiry: f.network.Now().Add(time.Minute), Transfers: []types.Transfer{{ID: id, From: newAccount, To: founderAccount, Amount: 1}},
 		})
-		return f.writeFile(testnet.Must(json.Marshal(testnet.Must(newTransactionDocument(f.network.Genesis, signed)))))
+		return f.writeFile(testnet.Must(json.Marshal(testnet.Must(submit.NewTransactionDocument(f.network.Genesis, signed)))))
 	}
 	commands := []struct{ name, commandLine string }{
 		{"transfer to a new member", "transfer --id a --to acme --amount 9" + founderKeyFlag},
@@ -60,17 +62,17 @@ func TestLaggingNodeDeniesNoSettledTransfer(t *testing.T) {
 		{"pay to a new member", "pay " + f.writeFile([]byte("id,to,amount\nrent,acme/0,5.00\n")) + founderKeyFlag},
 	}
 	for _, command := range commands {
-		f.runCommand(ExitSuccess, command.commandLine)
+		f.runCommand(app.ExitSuccess, command.commandLine)
 	}
 	f.advancePastLocalClock()
 	f.serveOutdatedState()
 	for _, command := range commands {
 		t.Run(command.name, func(t *testing.T) {
-			(&reportingFixture{t, f.network, f.node}).runCommand(ExitSuccess, command.commandLine)
+			(&reportingFixture{t, f.network, f.node}).runCommand(app.ExitSuccess, command.commandLine)
 		})
 	}
-	f.requireOutput(ExitFailure, "transfer --id f --to missing --amount 1"+founderKeyFlag, "does not exist")
-	f.requireOutput(ExitUnknownOutcome, "return acme missing"+founderKeyFlag, "is unknown")
+	f.requireOutput(app.ExitFailure, "transfer --id f --to missing --amount 1"+founderKeyFlag, "does not exist")
+	f.requireOutput(app.ExitUnknownOutcome, "return acme missing"+founderKeyFlag, "is unknown")
 }
 
 func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
@@ -82,9 +84,9 @@ func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
 		return string(testnet.Must(json.Marshal(status)))
 	})
 	transfer := "transfer --json --to missing --amount 1" + keyFlag
-	f.requireOutput(ExitUnknownOutcome, transfer+" --id a --timeout 3s", `"status": "unknown"`)
+	f.requireOutput(app.ExitUnknownOutcome, transfer+" --id a --timeout 3s", `"status": "unknown"`)
 	// No earlier run can have paid a generated ID.
-	f.requireOutput(ExitFailure, transfer, `"status": "refused"`)
+	f.requireOutput(app.ExitFailure, transfer, `"status": "refused"`)
 }
 
 func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
@@ -93,19 +95,19 @@ func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
 	ownerKeyFlag, paymentKeyPath := " --key "+f.writeKey(f.network.MemberKeys[1]), f.writeKey(f.network.DeriveKey("payments", 0))
 	paymentKeyFlag := " --json --key " + paymentKeyPath
 	for _, id := range []string{"a", "b", "c"} {
-		f.runCommand(ExitSuccess, "transfer --to member-1 --amount 1 --id "+id+" --key "+f.writeKey(f.network.MemberKeys[0]))
+		f.runCommand(app.ExitSuccess, "transfer --to member-1 --amount 1 --id "+id+" --key "+f.writeKey(f.network.MemberKeys[0]))
 	}
 	const transfer = "transfer --id fee --to member-0 --amount 0.25"
-	f.runCommand(ExitSuccess, "member keys --add-payment-key "+paymentKeyPath+ownerKeyFlag)
-	f.runCommand(ExitSuccess, "return member-0 a"+paymentKeyFlag)
-	f.runCommand(ExitSuccess, "return member-0 b"+ownerKeyFlag)
-	f.runCommand(ExitSuccess, transfer+ownerKeyFlag)
-	f.runCommand(ExitSuccess, "member keys --remove-payment-key "+paymentKeyPath+ownerKeyFlag)
+	f.runCommand(app.ExitSuccess, "member keys --add-payment-key "+paymentKeyPath+ownerKeyFlag)
+	f.runCommand(app.ExitSuccess, "return member-0 a"+paymentKeyFlag)
+	f.runCommand(app.ExitSuccess, "return member-0 b"+ownerKeyFlag)
+	f.runCommand(app.ExitSuccess, transfer+ownerKeyFlag)
+	f.runCommand(app.ExitSuccess, "member keys --remove-payment-key "+paymentKeyPath+ownerKeyFlag)
 
-	f.requireOutput(ExitSuccess, "return member-0 a"+paymentKeyFlag, `"repeated": true`)
-	f.requireOutput(ExitUnknownOutcome, "return member-0 b"+paymentKeyFlag, "current key")
-	f.requireOutput(ExitUnknownOutcome, transfer+paymentKeyFlag, "current key")
-	f.requireOutput(ExitUnknownOutcome, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
+	f.requireOutput(app.ExitSuccess, "return member-0 a"+paymentKeyFlag, `"repeated": true`)
+	f.requireOutput(app.ExitUnknownOutcome, "return member-0 b"+paymentKeyFlag, "current key")
+	f.requireOutput(app.ExitUnknownOutcome, transfer+paymentKeyFlag, "current key")
+	f.requireOutput(app.ExitUnknownOutcome, "return member-0 c"+paymentKeyFlag, "unauthorized_key")
 	f.requirePaidAmount(75)
 }
 
@@ -119,18 +121,18 @@ func TestStaleEntriesVerifyBelowTheSavedCheckpoint(t *testing.T) {
 	}
 	network.FinalizeBlock(network.SignOperation(0, 1, &types.Operation{ID: "exit", Kind: types.OperationWithdraw}))
 	network.FinalizeBlock()
-	f.runCommand(ExitSuccess, "block 3")
-	checkpoint := testnet.Must(readUserCheckpoint(network.Genesis))
+	f.runCommand(app.ExitSuccess, "block 3")
+	checkpoint := testnet.Must(app.ReadUserCheckpoint(network.Genesis))
 	apitest.AssertEqual(t, "saved era", checkpoint.Era, 1)
 
-	lagging.requireOutput(ExitSuccess, "statement member-1/3 --stale --timeout 20s", "invoice-1")
-	lagging.requireOutput(ExitSuccess, "watch member-1/3 --stale --timeout 2s", "invoice-1")
+	lagging.requireOutput(app.ExitSuccess, "statement member-1/3 --stale --timeout 20s", "invoice-1")
+	lagging.requireOutput(app.ExitSuccess, "watch member-1/3 --stale --timeout 2s", "invoice-1")
 	// An outcome or an explicit checkpoint never relies on the earlier validators.
-	lagging.runCommand(ExitUnknownOutcome, "receipt member-0 invoice-1 --stale --timeout 1s")
+	lagging.runCommand(app.ExitUnknownOutcome, "receipt member-0 invoice-1 --stale --timeout 1s")
 	checkpointFlag := " --checkpoint " + f.writeFile(testnet.Must(json.Marshal(checkpoint)))
-	lagging.runCommand(ExitUnknownOutcome, "statement member-1/3 --stale --timeout 1s"+checkpointFlag)
+	lagging.runCommand(app.ExitUnknownOutcome, "statement member-1/3 --stale --timeout 1s"+checkpointFlag)
 	lagging.editResponses("/statement", strings.NewReplacer("invoice-1", "invoice-2").Replace)
-	lagging.requireOutput(ExitFailure, "statement member-1/3 --stale", "no matching receipt")
+	lagging.requireOutput(app.ExitFailure, "statement member-1/3 --stale", "no matching receipt")
 }
 
 func TestStatementOfTheOtherBranchIsWhole(t *testing.T) {
@@ -143,14 +145,14 @@ func TestStatementOfTheOtherBranchIsWhole(t *testing.T) {
 		f.network.FinalizeBlock(f.network.SignOperation(index, 1, &types.Operation{ID: "stake", Kind: types.OperationDeposit, Node: types.NodeID(index), Amount: 100}))
 		f.settleAt(f.network.Now(), "forked")
 	}
-	own.runCommand(ExitSuccess, "block 3")
+	own.runCommand(app.ExitSuccess, "block 3")
 	other.node.ForkReport.Store(new(types.ForkReport))
 	other.node.HaltOnFork(2)
-	other.requireOutput(ExitUnknownOutcome, "statement member-1/* --csv", "closing_disputed")
-	other.requireOutput(ExitUnknownOutcome, "watch member-1/*", "forked")
+	other.requireOutput(app.ExitUnknownOutcome, "statement member-1/* --csv", "closing_disputed")
+	other.requireOutput(app.ExitUnknownOutcome, "watch member-1/*", "forked")
 	// The genesis alone also accepts a history of paid-out keys, so even an earlier block is not undisputed.
-	other.requireOutput(ExitUnknownOutcome, "balance member-1/3 --height 1", "has 1000001.00")
-	own.runCommand(ExitSuccess, "statement member-1/*")
+	other.requireOutput(app.ExitUnknownOutcome, "balance member-1/3 --height 1", "has 1000001.00")
+	own.runCommand(app.ExitSuccess, "statement member-1/*")
 }
 
 func TestRepeatedCheckSignsNoUnprovenProposal(t *testing.T) {
@@ -165,5 +167,5 @@ func TestRepeatedCheckSignsNoUnprovenProposal(t *testing.T) {
 		}
 		node.ServeHTTP(w, r)
 	})
-	f.requireOutput(ExitFailure, "proposal approve 1 --id vote"+keyFlag, "not_found")
+	f.requireOutput(app.ExitFailure, "proposal approve 1 --id vote"+keyFlag, "not_found")
 }

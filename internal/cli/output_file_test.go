@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -47,7 +48,7 @@ func TestOutputIsWrittenAtAnyWritablePath(t *testing.T) {
 			} {
 				path := createPath(t, t.TempDir())
 				for range 2 {
-					f.runCommand(ExitSuccess, commandLine+path)
+					f.runCommand(app.ExitSuccess, commandLine+path)
 					if content := string(testnet.Must(os.ReadFile(path))); strings.Count(content, expected) != 1 {
 						t.Errorf("%s has %q, expected %s once", path, content, expected)
 					}
@@ -65,9 +66,9 @@ func TestUnwritableOutputSendsNothing(t *testing.T) {
 		directory, absentPath, createLink(t, absentPath), createLink(t, "link"),
 		filepath.Join(directory, strings.Repeat("n", 256)), keyPath,
 	} {
-		f.requireOutput(ExitUsage, "pay "+f.writeFile(formatRow("inv-1", ""))+flags+" --results "+path,
+		f.requireOutput(app.ExitUsage, "pay "+f.writeFile(formatRow("inv-1", ""))+flags+" --results "+path,
 			"pass another path with --results")
-		f.requireOutput(ExitUsage, "transfer --to member-1 --amount 1 --key "+keyPath+" --receipt "+path,
+		f.requireOutput(app.ExitUsage, "transfer --to member-1 --amount 1 --key "+keyPath+" --receipt "+path,
 			"pass another path with --receipt")
 	}
 	f.requirePaidAmount(0)

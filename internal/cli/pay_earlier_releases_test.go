@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -72,7 +73,7 @@ func (f *reportingFixture) activateVersion5() {
 func addCreationTime(message []byte, creationTime time.Time) []byte {
 	message = regexp.MustCompile(`<CreDtTm>.*</CreDtTm>`).ReplaceAll(message, nil)
 	return []byte(strings.Replace(string(message), "<NbOfTxs>",
-		"<CreDtTm>"+formatTime(creationTime)+"</CreDtTm><NbOfTxs>", 1))
+		"<CreDtTm>"+app.FormatTime(creationTime)+"</CreDtTm><NbOfTxs>", 1))
 }
 
 func TestNoReleasedFileIsPaidAgain(t *testing.T) {
@@ -84,14 +85,14 @@ func TestNoReleasedFileIsPaidAgain(t *testing.T) {
 			f.activateVersion5()
 			paidAmount := f.network.GetPaidAmount()
 			for _, name := range []string{"ordinary.csv", "unstable.csv"} {
-				f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(readReleasedFile(name))+flags,
+				f.requireOutput(app.ExitSuccess, "pay --json "+f.writeFile(readReleasedFile(name))+flags,
 					`"unknown_count": 0`)
 			}
 			// These are the IDs of unstable.csv after a spreadsheet has saved it.
 			savedRows := []string{"123,member-1,3", "46388,member-1,4", "CHF 100.00,member-1,5", "M?ller-1,member-1,6",
 				"2027.1,member-1,7", "270,member-1,8"}
 			for _, row := range savedRows {
-				f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n"+row+"\n"))+flags, "spreadsheet")
+				f.requireOutput(app.ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n"+row+"\n"))+flags, "spreadsheet")
 			}
 			for _, name := range messages {
 				f.checkReleasedMessage(readReleasedFile(name), flags, commit == "5a69bec9")
@@ -150,7 +151,7 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 				f.activateVersion5()
 				message := addCreationTime(test.payment.formatPacs008(), time.Now().Add(-test.messageAge))
 				if err := f.sendMessage(message, flags, isOffline); test.expectedCause != "" {
-					if err == nil || getExitCode(err) != ExitFailure ||
+					if err == nil || app.GetExitCode(err) != app.ExitFailure ||
 						!strings.Contains(err.Error(), test.expectedCause) {
 						t.Fatalf("error is %v, expected a refusal with %q", err, test.expectedCause)
 					}
@@ -158,7 +159,7 @@ func TestMessageAroundTheUpgrade(t *testing.T) {
 					testnet.Must(0,
 						f.sendMessage(message, flags+" --confirm-new "+f.writeFile([]byte(uetr)), isOffline))
 				}
-				f.requireOutput(ExitSuccess, "receipt member-0 "+uetr, "settled")
+				f.requireOutput(app.ExitSuccess, "receipt member-0 "+uetr, "settled")
 				apitest.AssertEqual(t, "error of the repeat", f.sendMessage(message, flags, isOffline), nil)
 			})
 		}
@@ -196,7 +197,7 @@ func TestLaterExportThatKeepsOnlyItsTransactionID(t *testing.T) {
 					err = f.sendMessage(message, flags+" --confirm-new "+f.writeFile([]byte(formatUETR(2))), isOffline)
 				}
 				apitest.AssertEqual(t, "error", err, nil)
-				f.requireOutput(ExitSuccess, "receipt member-0 "+formatUETR(2), "settled")
+				f.requireOutput(app.ExitSuccess, "receipt member-0 "+formatUETR(2), "settled")
 			})
 		}
 	}
@@ -206,9 +207,9 @@ func TestIntegerIsRefusedOnlyAfterAPaidFormWithItsPayeeAndAmount(t *testing.T) {
 	f, flags := newVersion4Fixture(t, time.Now(), apitest.NewTransfer("000123", 900_00),
 		apitest.NewTransfer("124.0", 5_00))
 	f.activateVersion5()
-	f.requireOutput(ExitFailure, "submit "+f.signFile(f.writeFile(formatRow("123", "")), flags), `"000123"`)
-	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("124", ""))+flags)
-	f.runCommand(ExitSuccess,
+	f.requireOutput(app.ExitFailure, "submit "+f.signFile(f.writeFile(formatRow("123", "")), flags), `"000123"`)
+	f.runCommand(app.ExitSuccess, "pay "+f.writeFile(formatRow("124", ""))+flags)
+	f.runCommand(app.ExitSuccess,
 		"pay "+f.writeFile(formatRow("123", ""))+flags+" --confirm-new "+f.writeFile([]byte("123\n")))
 	f.requirePaidAmount(3*900_00 + 5_00)
 }
@@ -231,7 +232,7 @@ func TestLookupThatPrecedesTheUpgradePaysNothing(t *testing.T) {
 		}
 		testnet.Must(0, json.NewEncoder(w).Encode(response))
 	})
-	f.requireOutput(ExitUnknownOutcome, "pay "+f.writeFile(formatRow("123", ""))+flags,
+	f.requireOutput(app.ExitUnknownOutcome, "pay "+f.writeFile(formatRow("123", ""))+flags,
 		"expected a block time of at least")
 	f.requirePaidAmount(900_00)
 }
@@ -241,12 +242,12 @@ func TestNetworkOfVersion4PaysTablesButNoMessages(t *testing.T) {
 	f.network.FinalizeBlockAfter(time.Hour, nil)
 	f.network.StartFinalizing()
 	paidAmount := f.network.GetPaidAmount()
-	f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow("1002", ""))+flags)
-	f.runCommand(ExitSuccess, "submit "+f.signFile(f.writeFile(formatRow("inv-2", "")), flags+" --protocol-version 4"))
-	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n123,member-1,3\n"))+flags, `"000123"`)
+	f.runCommand(app.ExitSuccess, "pay "+f.writeFile(formatRow("1002", ""))+flags)
+	f.runCommand(app.ExitSuccess, "submit "+f.signFile(f.writeFile(formatRow("inv-2", "")), flags+" --protocol-version 4"))
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n123,member-1,3\n"))+flags, `"000123"`)
 	f.requireStatuses(readReleasedFile("pain-structured.xml"), flags, "ACSC")
 	unpaid := readReleasedFile("pain-structured.xml", "pain-3", "pain-4")
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(unpaid)+flags+" --confirm-new "+f.writeFile([]byte("pain-4")),
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(unpaid)+flags+" --confirm-new "+f.writeFile([]byte("pain-4")),
 		"previous release")
 	f.requirePaidAmount(paidAmount + 2*900_00)
 }

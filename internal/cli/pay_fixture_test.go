@@ -18,6 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -140,9 +142,9 @@ func parseStatuses(report []byte) (statuses []string) {
 // requireStatuses pays message, and returns its status report. Spaces separate the expected results of parseStatuses.
 func (f *reportingFixture) requireStatuses(message []byte, flags, expected string) string {
 	f.Helper()
-	expectedCode, path := ExitFailure, f.writeFile(message)
+	expectedCode, path := app.ExitFailure, f.writeFile(message)
 	if strings.ReplaceAll(expected+" ", "ACSC ", "") == "" {
-		expectedCode = ExitSuccess
+		expectedCode = app.ExitSuccess
 	}
 	f.runCommand(expectedCode, "pay "+path+flags)
 	report := testnet.Must(os.ReadFile(path + ".results.xml"))
@@ -153,17 +155,17 @@ func (f *reportingFixture) requireStatuses(message []byte, flags, expected strin
 }
 
 // withCommonFlags returns the argument of runOffline for a command that contacts a node.
-func withCommonFlags(newCommand func(*app) *cobra.Command) func(*app) *cobra.Command {
-	return func(a *app) *cobra.Command {
+func withCommonFlags(newCommand func(*app.App) *cobra.Command) func(*app.App) *cobra.Command {
+	return func(a *app.App) *cobra.Command {
 		command := newCommand(a)
-		a.addCommonFlags(command.Flags())
+		a.AddCommonFlags(command.Flags())
 		return command
 	}
 }
 
 // runPay returns the error of "marrow pay" with arguments.
 func (f *reportingFixture) runPay(arguments string) error {
-	return runOffline(f.T, withCommonFlags((*app).newPayCommand),
+	return runOffline(f.T, withCommonFlags(paycmd.NewPayCommand),
 		arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 
@@ -184,18 +186,18 @@ func (f *reportingFixture) signFile(path, flags string) string {
 // signTransaction returns the path of the output of "marrow tx sign" with flags.
 func (f *reportingFixture) signTransaction(flags string) string {
 	var signed bytes.Buffer
-	testnet.Must(0, runOffline(f.T, func(a *app) *cobra.Command {
-		command := a.newSignCommand()
-		a.stdout = &signed
-		a.addCommonFlags(command.Flags())
+	testnet.Must(0, runOffline(f.T, func(a *app.App) *cobra.Command {
+		command := paycmd.NewSignCommand(a)
+		a.Stdout = &signed
+		a.AddCommonFlags(command.Flags())
 		return command
-	}, flags+" --block-time "+formatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
+	}, flags+" --block-time "+app.FormatTime(f.network.Now())+" --genesis "+f.writeGenesisFile()))
 	return f.writeFile(signed.Bytes())
 }
 
 // submitFile returns the error of "marrow tx submit" with arguments.
 func (f *reportingFixture) submitFile(arguments string) error {
-	return runOffline(f.T, withCommonFlags((*app).newSubmitCommand),
+	return runOffline(f.T, withCommonFlags(paycmd.NewSubmitCommand),
 		arguments+" --node "+f.node.URL+" --genesis "+f.writeGenesisFile())
 }
 

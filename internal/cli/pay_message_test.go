@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
+
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
@@ -44,7 +46,7 @@ func TestNewExportIsADuplicate(t *testing.T) {
 			if report := f.requireStatuses(second, flags, duplicate); !strings.Contains(report, "at height 2") {
 				t.Errorf("the report lacks the height of the first payment:\n%s", report)
 			}
-			if err := f.sendMessage(second, flags, true); err == nil || getExitCode(err) != ExitFailure {
+			if err := f.sendMessage(second, flags, true); err == nil || app.GetExitCode(err) != app.ExitFailure {
 				t.Errorf("error of tx submit is %v, expected a refusal", err)
 			}
 			f.requireStatuses(first, flags, "ACSC")
@@ -82,7 +84,7 @@ func TestDuplicateOrConflictBlocksNoOtherPayment(t *testing.T) {
 		{endToEndID: "f"},
 		{endToEndID: "f", ageDays: 1},
 	}...)
-	f.requireOutput(ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "6 payments would be refused")
+	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "6 payments would be refused")
 	for range 2 {
 		f.requireStatuses(message, flags, strings.ReplaceAll("* * * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
 	}
@@ -117,7 +119,7 @@ func TestRejectedPaymentCanBeIssuedAgain(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("everything", testnet.DefaultBalance))
 	payment := testPayment{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}
 	f.requireStatuses(formatPacs008("first", payment), flags, "RJCT/AM04")
-	f.runCommand(ExitSuccess,
+	f.runCommand(app.ExitSuccess,
 		"transfer --from member-0/1 --to member-0 --amount 900 --key "+f.writeKey(f.network.MemberKeys[0]))
 	payment.uetrNumber = 2
 	f.requireStatuses(formatPacs008("second", payment), flags, "ACSC")
@@ -167,17 +169,17 @@ func TestUETRFindsItsPayment(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			f.requireStatuses(message, flags, "ACSC")
 			uetr, receiptPath := formatUETR(1), f.writeFile(nil)
-			f.requireOutput(ExitSuccess, "receipt member-0 "+uetr+" --receipt "+receiptPath, "settled at height 2")
-			f.requireOutput(ExitFailure, "transfer --to member-1 --amount 900 --id "+uetr+" --key "+
+			f.requireOutput(app.ExitSuccess, "receipt member-0 "+uetr+" --receipt "+receiptPath, "settled at height 2")
+			f.requireOutput(app.ExitFailure, "transfer --to member-1 --amount 900 --id "+uetr+" --key "+
 				f.writeKey(f.network.MemberKeys[0]), "was used at height 2")
-			f.requireOutput(ExitFailure, "pay "+f.writeFile(formatRow(uetr, ""))+flags, "was used at height 2")
+			f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRow(uetr, ""))+flags, "was used at height 2")
 			f.requirePaidAmount(900_00)
 			payeeFlag := " --key " + f.writeKey(f.network.MemberKeys[1])
 			for range 2 {
-				f.runCommand(ExitSuccess, "return member-0 "+uetr+payeeFlag)
+				f.runCommand(app.ExitSuccess, "return member-0 "+uetr+payeeFlag)
 			}
 			if name == "pain.001" {
-				f.requireOutput(ExitSuccess, "return member-0 RENT --json"+payeeFlag, `"repeated": true`)
+				f.requireOutput(app.ExitSuccess, "return member-0 RENT --json"+payeeFlag, `"repeated": true`)
 			}
 			f.requirePaidAmount(0)
 		})
@@ -238,7 +240,7 @@ func TestPrunedPaymentBlocksNoOtherPayment(t *testing.T) {
 	f.hideReceipts(false)
 	f.requireStatuses(formatPacs008("second", testPayment{endToEndID: "RENT", uetrNumber: 2},
 		testPayment{endToEndID: "FEE"}), flags, "PDNG/NARR ACSC")
-	f.requireOutput(ExitUnknownOutcome, "pay --json "+
+	f.requireOutput(app.ExitUnknownOutcome, "pay --json "+
 		f.writeFile(formatPacs008("first", paid, testPayment{endToEndID: "TAX"}))+flags, `"settled_count": 1`)
 	f.requirePaidAmount(3 * 900_00)
 }
@@ -252,9 +254,9 @@ func TestByteOrderMarkOverridesTheDeclaredEncoding(t *testing.T) {
 		testnet.Must(unicode.UTF8BOM.NewEncoder().Bytes(text)),
 		testnet.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(text)),
 	} {
-		f.runCommand(ExitSuccess, "pay "+f.writeFile(encoded)+flags)
+		f.runCommand(app.ExitSuccess, "pay "+f.writeFile(encoded)+flags)
 	}
-	f.requireOutput(ExitFailure, "pay "+f.writeFile(text)+flags, "the file is UTF-8")
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(text)+flags, "the file is UTF-8")
 	f.requirePaidAmount(900_00)
 }
 
@@ -270,7 +272,7 @@ func TestPaymentThatDiffersInAnyIdentifyingElementIsNotConfirmed(t *testing.T) {
 		"<UltmtCdtr><Id><PrvtId><Othr><Id>%d</Id></Othr></PrvtId></Id></UltmtCdtr>", proxyAccount,
 	}
 	for index, template := range templates {
-		for number, expectedCode := range []int{ExitSuccess, ExitFailure} {
+		for number, expectedCode := range []int{app.ExitSuccess, app.ExitFailure} {
 			payment := testPayment{endToEndID: fmt.Sprint("vendor-", index), uetrNumber: index + 1,
 				trailer: fmt.Sprintf(template, number+1)}
 			if template == proxyAccount {

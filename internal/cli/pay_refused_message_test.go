@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/types"
 )
 
@@ -22,8 +23,8 @@ func TestMessageThatALaterCheckRefusesIsAnswered(t *testing.T) {
 	f.network.FinalizeBlockAfter(time.Hour, nil)
 	f.network.StartFinalizing()
 	path := f.writeFile(testPayment{endToEndID: "invoice-1"}.formatPain001())
-	f.requireOutput(ExitFailure, "pay --dry-run "+path+f.formatOwnerFlags(), "could never read")
-	f.requireOutput(ExitFailure, "pay "+path+f.formatOwnerFlags(), "could never read")
+	f.requireOutput(app.ExitFailure, "pay --dry-run "+path+f.formatOwnerFlags(), "could never read")
+	f.requireOutput(app.ExitFailure, "pay "+path+f.formatOwnerFlags(), "could never read")
 	if report, err := os.ReadFile(path + ".results.xml"); !strings.Contains(string(report), "<GrpSts>PDNG</GrpSts>") {
 		t.Errorf("the answer is %q with the error %v, expected the status PDNG", report, err)
 	}

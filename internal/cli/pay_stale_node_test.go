@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -30,7 +32,7 @@ func TestPendingIDDoesNotSkipTheCheckOfReaders(t *testing.T) {
 	testnet.Must(f.node.Client.Submit(t.Context(), f.network.SignWithLifetime(time.Minute, transfer)))
 	replacedReaders := []types.PublicKey{f.network.MemberKeys[1].PublicKey(), f.network.MemberKeys[0].PublicKey()}
 	testnet.Must(details.NewEncrypter(replacedReaders)).EncryptDetails(&transfer, []byte("\x07Confidential\x00"))
-	document := testnet.Must(newTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(2*time.Minute, transfer)))
+	document := testnet.Must(submit.NewTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(2*time.Minute, transfer)))
 	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if r.URL.Path == "/v1/transactions" {
 			t.Error("the command has sent details for the replaced key")
@@ -38,7 +40,7 @@ func TestPendingIDDoesNotSkipTheCheckOfReaders(t *testing.T) {
 		}
 		node.ServeHTTP(w, r)
 	})
-	f.requireOutput(ExitUnknownOutcome, "submit "+f.writeFile(testnet.Must(json.Marshal(document))), "not encrypted to the current keys")
+	f.requireOutput(app.ExitUnknownOutcome, "submit "+f.writeFile(testnet.Must(json.Marshal(document))), "not encrypted to the current keys")
 }
 
 func TestNodeCannotPresentAReplacedKey(t *testing.T) {
@@ -56,5 +58,5 @@ func TestNodeCannotPresentAReplacedKey(t *testing.T) {
 			node.ServeHTTP(w, r)
 		}
 	})
-	f.requireOutput(ExitSuccess, "member readers", f.network.DeriveKey("next", 0).PublicKey().String())
+	f.requireOutput(app.ExitSuccess, "member readers", f.network.DeriveKey("next", 0).PublicKey().String())
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
@@ -15,7 +17,7 @@ func TestOrdinaryIDsNeedNoFlag(t *testing.T) {
 		formatUETR(1)}
 	for _, id := range ids {
 		for range 2 {
-			f.runCommand(ExitSuccess, "pay "+f.writeFile(formatRow(id, "Rent"))+flags)
+			f.runCommand(app.ExitSuccess, "pay "+f.writeFile(formatRow(id, "Rent"))+flags)
 		}
 	}
 	f.requirePaidAmount(uint64(len(ids)) * 900_00)
@@ -23,13 +25,13 @@ func TestOrdinaryIDsNeedNoFlag(t *testing.T) {
 
 func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
 	f, flags := newPayingFixture(t, apitest.NewTransfer("CHF0100", 900_00))
-	f.requireOutput(ExitSuccess, "pay --json "+f.writeFile(formatRow("CHF0100", ""))+flags, `"repeated_count": 1`)
+	f.requireOutput(app.ExitSuccess, "pay --json "+f.writeFile(formatRow("CHF0100", ""))+flags, `"repeated_count": 1`)
 	for _, id := range []string{"CHF 100.00", "CHF0200", "000123", "Jan-27", "Müller-1", "M?ller-1"} {
 		rows := append(formatRow(id, ""), "inv-1,member-1,1.00,\n"...)
 		confirmingFlags := flags + " --confirm-new " + f.writeFile([]byte(id))
-		f.requireOutput(ExitFailure, "pay "+f.writeFile(rows)+confirmingFlags, "row 2: id \""+id)
+		f.requireOutput(app.ExitFailure, "pay "+f.writeFile(rows)+confirmingFlags, "row 2: id \""+id)
 		arguments := "--file " + f.writeFile(rows) + confirmingFlags + " --genesis " + f.writeGenesisFile()
-		if err := runOffline(t, withCommonFlags((*app).newSignCommand), arguments); err == nil ||
+		if err := runOffline(t, withCommonFlags(paycmd.NewSignCommand), arguments); err == nil ||
 			!strings.Contains(err.Error(), "a spreadsheet may change it") {
 			t.Errorf("error of tx sign for %q is %v, expected a refusal", id, err)
 		}
@@ -39,8 +41,8 @@ func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
 
 func TestRowsThatAreNumberedAgainSendNothing(t *testing.T) {
 	f, flags := newPayingFixture(t)
-	f.runCommand(ExitSuccess, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,5.00\n"))+flags)
-	f.requireOutput(ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,7.00\n2,member-1,5.00\n"))+flags,
+	f.runCommand(app.ExitSuccess, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,5.00\n"))+flags)
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile([]byte("id,to,amount\n1,member-1,7.00\n2,member-1,5.00\n"))+flags,
 		"row 2: id_conflict")
 	f.requirePaidAmount(5_00)
 }
@@ -70,13 +72,13 @@ func TestRefusedFileLeavesNoEarlierResults(t *testing.T) {
 					t.Errorf("%s is %q, expected %s: %v", suffix, results, test.confirmation, expected)
 				}
 			}
-			f.runCommand(ExitSuccess, "pay "+path+flags)
+			f.runCommand(app.ExitSuccess, "pay "+path+flags)
 			testnet.Must(0, os.WriteFile(path, test.refused, 0o600))
-			f.runCommand(ExitFailure, "pay "+path+flags)
+			f.runCommand(app.ExitFailure, "pay "+path+flags)
 			requireConfirmation(test.suffix, false)
 			requireConfirmation(test.suffix+".previous", true)
 			testnet.Must(0, os.WriteFile(path, test.paid, 0o600))
-			f.runCommand(ExitSuccess, "pay "+path+flags)
+			f.runCommand(app.ExitSuccess, "pay "+path+flags)
 			requireConfirmation(test.suffix, true)
 			requireConfirmation(test.suffix+".previous", false)
 		})

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -42,16 +44,16 @@ func TestRefusalOfASignedTransferIsNotFinal(t *testing.T) {
 	defer refusingNode.Close()
 	f.node.URL = refusingNode.URL
 	transfer := "transfer --amount 1 --key " + f.writeKey(f.network.MemberKeys[0])
-	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1", "Repeat the command with --id")
-	f.requireOutput(ExitUnknownOutcome, transfer+" --to member-1 --json", `"status": "unknown"`)
-	f.requireOutput(ExitFailure, transfer+" --to member-1/4 --json", `"status": "refused"`)
-	f.requireOutput(ExitUnknownOutcome, "validator withdraw 0 --amount 1 --key "+f.writeKey(f.network.MemberKeys[0]), "Repeat the command with --id")
+	f.requireOutput(app.ExitUnknownOutcome, transfer+" --to member-1", "Repeat the command with --id")
+	f.requireOutput(app.ExitUnknownOutcome, transfer+" --to member-1 --json", `"status": "unknown"`)
+	f.requireOutput(app.ExitFailure, transfer+" --to member-1/4 --json", `"status": "refused"`)
+	f.requireOutput(app.ExitUnknownOutcome, "validator withdraw 0 --amount 1 --key "+f.writeKey(f.network.MemberKeys[0]), "Repeat the command with --id")
 	payments := f.writeFile([]byte("id,to,amount\nrent,member-1,1.00\n"))
-	f.requireOutput(ExitUnknownOutcome, "pay "+payments+" --json --key "+f.writeKey(f.network.MemberKeys[0]), `"unknown_count": 1`)
-	for accountNumber, expectedCode := range map[uint32]int{0: ExitUnknownOutcome, 4: ExitFailure} {
+	f.requireOutput(app.ExitUnknownOutcome, "pay "+payments+" --json --key "+f.writeKey(f.network.MemberKeys[0]), `"unknown_count": 1`)
+	for accountNumber, expectedCode := range map[uint32]int{0: app.ExitUnknownOutcome, 4: app.ExitFailure} {
 		payment := apitest.NewTransfer("offline", 1)
 		payment.To.Number = accountNumber
-		document := testnet.Must(newTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(time.Minute, payment)))
+		document := testnet.Must(submit.NewTransactionDocument(f.network.Genesis, f.network.SignWithLifetime(time.Minute, payment)))
 		f.requireOutput(expectedCode, "submit "+f.writeFile(testnet.Must(json.Marshal(document))), "unknown_account")
 	}
 }
@@ -73,12 +75,12 @@ func TestDryRunAppliesTheLimitsOfItsKey(t *testing.T) {
 	for rows, expectedText := range map[string]string{
 		"a,member-0,member-1,5.01\n": "key_limit_exceeded", "a,member-0/2,member-1,1.00\n": "key_limit_exceeded", overDailyLimit: "7.00 left",
 	} {
-		f.requireOutput(ExitFailure, formatCommand(key, rows), expectedText)
-		f.requireOutput(ExitSuccess, formatCommand(f.network.MemberKeys[0], rows), "rows are valid")
+		f.requireOutput(app.ExitFailure, formatCommand(key, rows), expectedText)
+		f.requireOutput(app.ExitSuccess, formatCommand(f.network.MemberKeys[0], rows), "rows are valid")
 	}
-	f.requireOutput(ExitSuccess, formatCommand(key, "a,member-0,member-1,5.00\nb,member-0/1,member-1,2.00\n"), "rows are valid")
+	f.requireOutput(app.ExitSuccess, formatCommand(key, "a,member-0,member-1,5.00\nb,member-0/1,member-1,2.00\n"), "rows are valid")
 	f.network.FinalizeBlockAfter(26*time.Hour, nil)
-	f.requireOutput(ExitSuccess, formatCommand(key, overDailyLimit), "rows are valid")
+	f.requireOutput(app.ExitSuccess, formatCommand(key, overDailyLimit), "rows are valid")
 }
 
 const paymentMessage = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn>
@@ -112,7 +114,7 @@ func TestOnlyAMessageThatNoRunCanPayIsRejected(t *testing.T) {
 	} {
 		f.node = test.node
 		path := f.writeFile([]byte(test.message))
-		f.runCommand(ExitFailure, "pay "+path+test.flags)
+		f.runCommand(app.ExitFailure, "pay "+path+test.flags)
 		if report := string(testnet.Must(os.ReadFile(path + ".results.xml"))); !strings.Contains(report, "<GrpSts>"+test.expectedStatus) {
 			t.Errorf("%s: expected the status %s in %s", name, test.expectedStatus, report)
 		}
@@ -135,5 +137,5 @@ func TestConcurrentIDConflictDoesNotAdviseANewID(t *testing.T) {
 	defer proxy.Close()
 	f.node.URL = proxy.URL
 	payments := f.writeFile([]byte("id,to,amount,memo\nrent,member-1,5.00,January\n"))
-	f.requireOutput(ExitFailure, "pay "+payments+" --key "+f.writeKey(f.network.MemberKeys[0]), "another run may have paid")
+	f.requireOutput(app.ExitFailure, "pay "+payments+" --key "+f.writeKey(f.network.MemberKeys[0]), "another run may have paid")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
@@ -26,10 +27,10 @@ func TestFetchedBlockMustMatchTheHomesHeader(t *testing.T) {
 				node.Server.ServeHTTP(w, request)
 			}
 		}))
-		a := new(app)
-		a.nodeURLs = []string{server.URL}
-		_, err := a.newBlockFetcher(network.Genesis)(t.Context(), &expected.Header)
-		if server.Close(); errors.Is(err, errBlockNotFetched) != (served != expected) {
+		a := new(app.App)
+		a.NodeURLs = []string{server.URL}
+		_, err := a.NewBlockFetcher(network.Genesis)(t.Context(), &expected.Header)
+		if server.Close(); errors.Is(err, app.ErrBlockNotFetched) != (served != expected) {
 			t.Errorf(
 				"block %d with %d batches gives the error %v, expected one for any but the true block",
 				served.Header.Height,

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -36,12 +37,12 @@ func TestKeyChangeOfVersion1IsRepeated(t *testing.T) {
 		types.Operation{ID: "first", Kind: types.OperationSetKeys, OwnerKey: ownerKey, PaymentKeys: []types.PublicKey{first.PublicKey()}},
 		types.Operation{ID: "second", Kind: types.OperationSetKeys, OwnerKey: ownerKey, PaymentKeys: []types.PublicKey{first.PublicKey(), second.PublicKey()}})
 	command, firstPath, secondPath := "member keys --id first"+keyFlag, f.writeKey(first), f.writeKey(second)
-	f.requireOutput(ExitSuccess, command+" --add-payment-key "+firstPath, repeatedOutput)
+	f.requireOutput(app.ExitSuccess, command+" --add-payment-key "+firstPath, repeatedOutput)
 	for _, flags := range []string{
 		" --add-payment-key " + secondPath, " --remove-payment-key " + firstPath, " --remove-payment-key " + secondPath,
 		" --max-per-day 1 --add-payment-key " + firstPath, " --new-owner-key " + secondPath,
 	} {
-		f.requireOutput(ExitFailure, command+flags, "for other content")
+		f.requireOutput(app.ExitFailure, command+flags, "for other content")
 	}
 }
 
@@ -49,17 +50,17 @@ func TestOwnerKeyChangeOfVersion1IsRepeatedWithTheReplacedKey(t *testing.T) {
 	next, other := types.NewKeyFromSeed([32]byte{1}), types.NewKeyFromSeed([32]byte{2})
 	f, keyFlag := newReleasedFixture(t, 1, types.Operation{ID: "rotation", Kind: types.OperationSetKeys, OwnerKey: next.PublicKey()})
 	command := "member keys --id rotation --new-owner-key "
-	f.requireOutput(ExitSuccess, command+f.writeKey(next)+keyFlag, repeatedOutput)
-	f.requireOutput(ExitFailure, command+f.writeKey(other)+keyFlag, "for other content")
-	f.requireOutput(ExitUnknownOutcome, command+f.writeKey(next)+" --key "+f.writeKey(other), "pass a current key")
+	f.requireOutput(app.ExitSuccess, command+f.writeKey(next)+keyFlag, repeatedOutput)
+	f.requireOutput(app.ExitFailure, command+f.writeKey(other)+keyFlag, "for other content")
+	f.requireOutput(app.ExitUnknownOutcome, command+f.writeKey(next)+" --key "+f.writeKey(other), "pass a current key")
 }
 
 func TestOwnerKeyChangeOfVersion2IsRepeated(t *testing.T) {
 	next := types.NewKeyFromSeed([32]byte{1})
 	f, keyFlag := newReleasedFixture(t, 2, types.Operation{ID: "rotation", Kind: types.OperationChangeKeys, OwnerKey: next.PublicKey()})
 	command := "member keys --id rotation" + keyFlag + " --new-owner-key "
-	f.requireOutput(ExitSuccess, command+f.writeKey(next), repeatedOutput)
-	f.requireOutput(ExitFailure, command+f.writeKey(types.NewKeyFromSeed([32]byte{2})), "for other content")
+	f.requireOutput(app.ExitSuccess, command+f.writeKey(next), repeatedOutput)
+	f.requireOutput(app.ExitFailure, command+f.writeKey(types.NewKeyFromSeed([32]byte{2})), "for other content")
 }
 
 func TestApprovalOfVersion2IsRepeated(t *testing.T) {
@@ -69,9 +70,9 @@ func TestApprovalOfVersion2IsRepeated(t *testing.T) {
 		types.Operation{ID: "second", Kind: types.OperationCreateProposal, Proposal: proposal},
 		types.Operation{ID: "approval", Kind: types.OperationApproveProposal, ProposalNumber: 1})
 	flags := " --id approval" + keyFlag
-	f.requireOutput(ExitSuccess, "proposal approve 1"+flags, repeatedOutput)
-	otherContent := strings.Replace(f.runCommand(ExitSuccess, "proposal show 1 --json"), `"suspend"`, `"resume"`, 1)
+	f.requireOutput(app.ExitSuccess, "proposal approve 1"+flags, repeatedOutput)
+	otherContent := strings.Replace(f.runCommand(app.ExitSuccess, "proposal show 1 --json"), `"suspend"`, `"resume"`, 1)
 	for _, arguments := range []string{"approve 2", "object 1", "approve 1 --content " + f.writeFile([]byte(otherContent))} {
-		f.requireOutput(ExitFailure, "proposal "+arguments+flags, "for other content")
+		f.requireOutput(app.ExitFailure, "proposal "+arguments+flags, "for other content")
 	}
 }

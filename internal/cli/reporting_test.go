@@ -14,6 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/governancecmd"
+	"marlowe.example/marrow/internal/cli/paycmd"
+	"marlowe.example/marrow/internal/cli/proofcmd"
+	"marlowe.example/marrow/internal/cli/querycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -49,23 +54,23 @@ func (f *reportingFixture) writeGenesisFile() string {
 }
 
 // newApp returns the state of a command for the fixture's node.
-func (f *reportingFixture) newApp(stdout io.Writer) *app {
-	return &app{printer: printer{stdout: stdout, stderr: io.Discard}, nodeURLs: []string{f.node.URL}, genesisPath: f.writeGenesisFile()}
+func (f *reportingFixture) newApp(stdout io.Writer) *app.App {
+	return &app.App{Printer: app.Printer{Stdout: stdout, Stderr: io.Discard}, NodeURLs: []string{f.node.URL}, GenesisPath: f.writeGenesisFile()}
 }
 
 // runCommand returns the standard output of commandLine, followed by its error.
 func (f *reportingFixture) runCommand(expectedCode int, commandLine string) string {
 	f.Helper()
 	var output bytes.Buffer
-	a, root := &app{printer: printer{stdout: &output, stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
-	a.addCommonFlags(root.PersistentFlags())
-	root.AddCommand(a.newBalanceCommand(), a.newStatementCommand(), a.newWatchCommand(), a.newReceiptCommand(), a.newBlockCommand(),
-		a.newStatusCommand(), a.newMemberCommand(), a.newValidatorCommand(), a.newEvidenceCommand(), a.newTransferCommand(), a.newPayCommand(), a.newSubmitCommand(), a.newProposalCommand(),
-		a.newReturnCommand())
+	a, root := &app.App{Printer: app.Printer{Stdout: &output, Stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+	a.AddCommonFlags(root.PersistentFlags())
+	root.AddCommand(querycmd.NewBalanceCommand(a), querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), querycmd.NewReceiptCommand(a), querycmd.NewBlockCommand(a),
+		querycmd.NewStatusCommand(a), governancecmd.NewMemberCommand(a), governancecmd.NewValidatorCommand(a), proofcmd.NewEvidenceCommand(a), paycmd.NewTransferCommand(a), paycmd.NewPayCommand(a), paycmd.NewSubmitCommand(a), governancecmd.NewProposalCommand(a),
+		paycmd.NewReturnCommand(a))
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
-	code := ExitSuccess
+	code := app.ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {
-		code = getExitCode(err)
+		code = app.GetExitCode(err)
 		output.WriteString(err.Error())
 	}
 	if code != expectedCode {
@@ -86,7 +91,7 @@ func TestAnswersAboveAForkAreDisputed(t *testing.T) {
 	var blockTimes []string
 	for _, id := range []string{"first", "second", "forked"} {
 		f.settleAt(f.network.Now(), id)
-		blockTimes = append(blockTimes, formatTime(f.network.Now()))
+		blockTimes = append(blockTimes, app.FormatTime(f.network.Now()))
 	}
 	f.node.ForkReport.Store(new(types.ForkReport))
 	f.node.HaltOnFork(3)
@@ -99,13 +104,13 @@ func TestAnswersAboveAForkAreDisputed(t *testing.T) {
 		"watch member-0/*":                           "transfer (DISPUTED)", "watch member-0/0 --cursor latest": "from height 3 on",
 		"block latest": "DISPUTED", "member list": "DISPUTED", "validator list": "DISPUTED", "evidence list": "DISPUTED",
 	} {
-		f.requireOutput(ExitUnknownOutcome, commandLine, expectedText)
+		f.requireOutput(app.ExitUnknownOutcome, commandLine, expectedText)
 	}
 	for commandLine, expectedText := range map[string]string{
 		"receipt member-0 second": "Receipt verified", "balance member-0/2 --height 2": "has 999998.00", "block 2": "Height",
 		"statement member-0/* --to " + blockTimes[1]: "(complete)", "status": "DISPUTED: the blocks from height 3",
 	} {
-		f.requireOutput(ExitSuccess, commandLine, expectedText)
+		f.requireOutput(app.ExitSuccess, commandLine, expectedText)
 	}
 }
 
@@ -113,17 +118,17 @@ func TestWildcardCoversEveryAccountOfAMember(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleAt(f.network.Now(), "first")
 	f.settleAt(f.network.Now(), "second")
-	f.requireOutput(ExitSuccess, "balance member-0/*", "member-0/* has 3999998.00 at height 2")
-	f.requireOutput(ExitSuccess, "balance member-0/* --height 0", "member-0/* has 4000000.00 at height 0")
-	f.requireOutput(ExitSuccess, "balance member-0/* --height 1 --csv", "member-0/1,999999.93,1,false\nmember-0/2,999999.00,1,false\nmember-0/3,1000000.07,1,false\n")
-	f.requireOutput(ExitFailure, "balance member-0/* --height 3", "not finalized")
-	f.requireOutput(ExitFailure, "receipt membr0 first", "no such member")
-	f.requireOutput(ExitFailure, "watch membr0/*", "no such member")
+	f.requireOutput(app.ExitSuccess, "balance member-0/*", "member-0/* has 3999998.00 at height 2")
+	f.requireOutput(app.ExitSuccess, "balance member-0/* --height 0", "member-0/* has 4000000.00 at height 0")
+	f.requireOutput(app.ExitSuccess, "balance member-0/* --height 1 --csv", "member-0/1,999999.93,1,false\nmember-0/2,999999.00,1,false\nmember-0/3,1000000.07,1,false\n")
+	f.requireOutput(app.ExitFailure, "balance member-0/* --height 3", "not finalized")
+	f.requireOutput(app.ExitFailure, "receipt membr0 first", "no such member")
+	f.requireOutput(app.ExitFailure, "watch membr0/*", "no such member")
 	response := httptest.NewRecorder()
 	f.node.Server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, f.node.URL+"/v1/members/member-0/statement?format=csv", nil))
-	apitest.AssertEqual(t, "the API's CSV", response.Body.String(), f.runCommand(ExitSuccess, "statement member-0/* --csv"))
+	apitest.AssertEqual(t, "the API's CSV", response.Body.String(), f.runCommand(app.ExitSuccess, "statement member-0/* --csv"))
 	apitest.AssertEqual(t, "buffering by nginx", response.Header().Get("X-Accel-Buffering"), "no")
-	apitest.AssertEqual(t, "watched entries", strings.Count(f.runCommand(ExitSuccess, "watch member-0/* --json --timeout 2s"), "\n"), 4)
+	apitest.AssertEqual(t, "watched entries", strings.Count(f.runCommand(app.ExitSuccess, "watch member-0/* --json --timeout 2s"), "\n"), 4)
 }
 
 func TestDailyStatementsReconcileAcrossDaylightSavingChanges(t *testing.T) {
@@ -147,8 +152,8 @@ func TestDailyStatementsReconcileAcrossDaylightSavingChanges(t *testing.T) {
 // statements have each entry once. It returns the block counts of the three middle days.
 func (f *reportingFixture) reconcileDays(change time.Time) (blockCounts []int) {
 	var expectedIDs, ids []string
-	var total balanceResult
-	testnet.Must(0, json.Unmarshal([]byte(f.runCommand(ExitSuccess, "balance member-0/* --json")), &total))
+	var total querycmd.BalanceResult
+	testnet.Must(0, json.Unmarshal([]byte(f.runCommand(app.ExitSuccess, "balance member-0/* --json")), &total))
 	for hour := -52; hour < 52; hour++ {
 		id := fmt.Sprint(change.Unix(), "/", hour)
 		f.settleAt(change.Add(time.Duration(hour)*time.Hour+time.Minute), id)
@@ -161,7 +166,7 @@ func (f *reportingFixture) reconcileDays(change time.Time) (blockCounts []int) {
 			Entries        []client.Entry
 			client.StatementClosing
 		}
-		output := f.runCommand(ExitSuccess, fmt.Sprintf("statement member-0/* --json --day %s --time-zone %v", day, change.Location()))
+		output := f.runCommand(app.ExitSuccess, fmt.Sprintf("statement member-0/* --json --day %s --time-zone %v", day, change.Location()))
 		testnet.Must(0, json.Unmarshal([]byte(output), &statement))
 		apitest.AssertEqual(f, "opening balance of "+day, statement.OpeningBalance, total.Balance)
 		for _, entry := range statement.Entries {
@@ -169,7 +174,7 @@ func (f *reportingFixture) reconcileDays(change time.Time) (blockCounts []int) {
 			ids = append(ids, entry.ID)
 		}
 		total.Balance, blockCounts = statement.ClosingBalance, append(blockCounts, len(statement.Entries)/2)
-		f.requireOutput(ExitSuccess, fmt.Sprint("balance member-0/* --height ", statement.ClosingHeight), "member-0/* has "+total.Balance)
+		f.requireOutput(app.ExitSuccess, fmt.Sprint("balance member-0/* --height ", statement.ClosingHeight), "member-0/* has "+total.Balance)
 	}
 	apitest.AssertEqual(f, "IDs", ids, expectedIDs)
 	return blockCounts[2:5]
@@ -177,9 +182,9 @@ func (f *reportingFixture) reconcileDays(change time.Time) (blockCounts []int) {
 
 func TestAmbiguousTimesAreRefused(t *testing.T) {
 	f := newReportingFixture(t)
-	f.requireOutput(ExitUsage, "statement member-0 --from 2027-10-31T01:30 --time-zone Europe/London", "occurs 2 times")
-	f.requireOutput(ExitUsage, "statement member-0 --from 2027-03-28T01:30 --time-zone Europe/London", "occurs 0 times")
-	f.requireOutput(ExitUsage, "statement member-0 --from 2027-03-28T17:00", "a time with its zone")
-	instant := testnet.Must(parseTime("2027-03-28 17:00", testnet.Must(time.LoadLocation("Europe/London"))))
-	apitest.AssertEqual(t, "cut-off time", formatTime(instant), "2027-03-28T16:00:00.000Z")
+	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-10-31T01:30 --time-zone Europe/London", "occurs 2 times")
+	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-03-28T01:30 --time-zone Europe/London", "occurs 0 times")
+	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-03-28T17:00", "a time with its zone")
+	instant := testnet.Must(app.ParseTime("2027-03-28 17:00", testnet.Must(time.LoadLocation("Europe/London"))))
+	apitest.AssertEqual(t, "cut-off time", app.FormatTime(instant), "2027-03-28T16:00:00.000Z")
 }

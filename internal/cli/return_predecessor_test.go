@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -15,11 +17,11 @@ func TestReturnSkipsOnlyAnInheritedAttemptThatNoBranchHasSettled(t *testing.T) {
 	appendBlock(f.Sides[0], f.signRejected(rejected), f.signPayment(f.MemberKeys[4], conflicting))
 	appendBlock(f.Sides[1], f.signRejected(rejected), f.signRejected(conflicting))
 	writeBranchHomes(t, f.Fork)
-	genesis, a := exportFromBothHomes(t, ""), &app{genesisPath: "successor/genesis.json"}
+	genesis, a := exportFromBothHomes(t, ""), &app.App{GenesisPath: "successor/genesis.json"}
 	for id, expected := range map[string]bool{rejected.ID: false, conflicting.ID: true, "unused": true} {
-		_, err := a.findInheritedRejection(genesis, rejected.From.Member, id, io.EOF)
+		_, err := paycmd.FindInheritedRejection(a, genesis, rejected.From.Member, id, io.EOF)
 		apitest.AssertEqual(t, "refusal of "+id, err != nil, expected)
-		lookup := testnet.Must(a.newOfflineOutcomeSource(genesis, nil)(rejected.From.Member, id))
+		lookup := testnet.Must(paycmd.NewOfflineOutcomeSource(a, genesis, nil)(rejected.From.Member, id))
 		apitest.AssertEqual(t, "offline rejection of "+id, lookup.Status == types.StatusRejected, !expected)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -16,7 +17,7 @@ func listThresholdKeys(t *testing.T) map[bool][]types.PublicKey {
 	network, keys := testnet.New(testnet.Config{}), map[bool][]types.PublicKey{}
 	for index := range 64 {
 		holder := network.DeriveKey("holder", index).PublicKey()
-		if _, err := parseSingleKey(holder.String()); err != nil {
+		if _, err := keycmd.ParseSingleKey(holder.String()); err != nil {
 			t.Fatalf("the single key %v is refused: %v", holder, err)
 		}
 		key := testnet.Must(types.NewThresholdKey(1, holder)).PublicKey()
@@ -31,7 +32,7 @@ func TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey(t *testing.T) {
 		t.Errorf("%d of 64 threshold keys are outside the subgroup, expected about 56", len(keys))
 	}
 	for _, key := range keys {
-		if _, err := parseSingleKey(key.String()); err == nil {
+		if _, err := keycmd.ParseSingleKey(key.String()); err == nil {
 			t.Fatalf("the threshold key %v is accepted", key)
 		}
 	}
@@ -40,7 +41,7 @@ func TestThresholdKeyOutsideThePrimeOrderSubgroupIsNoPaymentKey(t *testing.T) {
 func TestBarePublicKeyOfAThresholdKeyIsNoPaymentKey(t *testing.T) {
 	knownissue.ExpectFailure(t, earlierThresholdKeyIssue, "is accepted", func(t *testing.T) {
 		key := listThresholdKeys(t)[true][0]
-		if _, err := parseSingleKey(key.String()); err == nil {
+		if _, err := keycmd.ParseSingleKey(key.String()); err == nil {
 			t.Errorf("the threshold key %v is accepted", key)
 		}
 	})

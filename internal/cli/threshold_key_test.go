@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -20,13 +22,13 @@ func combineKeys(t *testing.T, holders []types.PublicKey, flags ...string) (*typ
 	for _, holder := range holders {
 		flags = append(flags, "--holder", holder.String())
 	}
-	command := (&app{printer: printer{stdout: io.Discard, stderr: io.Discard}}).newCombineKeysCommand()
+	command := keycmd.NewCombineKeysCommand(&app.App{Printer: app.Printer{Stdout: io.Discard, Stderr: io.Discard}})
 	command.SilenceErrors, command.SilenceUsage = true, true
 	command.SetArgs(append(flags, path, "--threshold", "1"))
 	if err := command.ExecuteContext(t.Context()); err != nil {
 		return nil, err
 	}
-	return readThresholdKey(path)
+	return keycmd.ReadThresholdKey(path)
 }
 
 func TestNoNewThresholdKeyPassesAsASingleKey(t *testing.T) {
@@ -40,7 +42,7 @@ func TestNoNewThresholdKeyPassesAsASingleKey(t *testing.T) {
 			}
 			if key, err := combineKeys(t, holders); err != nil {
 				refusalCount++
-			} else if _, err := parseSingleKey(key.PublicKey().String()); err == nil {
+			} else if _, err := keycmd.ParseSingleKey(key.PublicKey().String()); err == nil {
 				t.Fatalf("the threshold key %v is accepted as a single key", key.PublicKey())
 			}
 			if earlierKey := testnet.Must(types.NewThresholdKey(1, holders...)).PublicKey(); ed25519.HasPrimeOrder(earlierKey) {
@@ -77,7 +79,7 @@ func newThresholdPayeeFixture(t *testing.T, combineFlags ...string) (f *reportin
 
 func TestDetailsWaitForTheHoldersOfAThresholdKey(t *testing.T) {
 	f, key, holder, payCommand := newThresholdPayeeFixture(t)
-	f.requireOutput(ExitFailure, payCommand, "could never read")
+	f.requireOutput(app.ExitFailure, payCommand, "could never read")
 	f.requirePaidAmount(0)
 	deadline := f.network.Now().Add(time.Minute)
 	first := types.Transaction{
@@ -87,15 +89,15 @@ func TestDetailsWaitForTheHoldersOfAThresholdKey(t *testing.T) {
 	testnet.Must(0, first.Approve(f.network.GenesisHash, holder))
 	f.network.FinalizeBlock(f.network.SignTransaction(holder, first))
 	f.network.FinalizeBlock()
-	f.runCommand(ExitSuccess, payCommand)
-	f.requireOutput(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder), "Invoice 42")
+	f.runCommand(app.ExitSuccess, payCommand)
+	f.requireOutput(app.ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder), "Invoice 42")
 }
 
 func TestHoldersOfAnEarlierThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
 	knownissue.ExpectFailure(t, earlierThresholdKeyIssue, "the holder cannot read the details", func(t *testing.T) {
 		f, _, holder, payCommand := newThresholdPayeeFixture(t, "--sorted")
-		f.runCommand(ExitSuccess, payCommand)
-		if !strings.Contains(f.runCommand(ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder)), "Invoice 42") {
+		f.runCommand(app.ExitSuccess, payCommand)
+		if !strings.Contains(f.runCommand(app.ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder)), "Invoice 42") {
 			t.Error("the holder cannot read the details")
 		}
 	})

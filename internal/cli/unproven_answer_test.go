@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -38,7 +39,7 @@ func TestRefusedOperationIsUnknown(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(client.SubmitResponse{Results: []client.Result{refusal}})
 	})
 	newKey := f.network.DeriveKey("payments", 0).PublicKey().String()
-	f.requireOutput(ExitUnknownOutcome, "member keys --json --add-payment-key "+newKey+keyFlag, `"status": "unknown"`)
+	f.requireOutput(app.ExitUnknownOutcome, "member keys --json --add-payment-key "+newKey+keyFlag, `"status": "unknown"`)
 }
 
 func TestClientThatIsTooOldSendsNothing(t *testing.T) {
@@ -55,7 +56,7 @@ func TestClientThatIsTooOldSendsNothing(t *testing.T) {
 		w.WriteHeader(response.Code)
 		_, _ = w.Write(minVersionPattern.ReplaceAll(response.Body.Bytes(), []byte(`"min_client_version":255`)))
 	})
-	f.requireOutput(ExitUnknownOutcome, "transfer --to member-1 --amount 1"+keyFlag, "install a newer release")
+	f.requireOutput(app.ExitUnknownOutcome, "transfer --to member-1 --amount 1"+keyFlag, "install a newer release")
 	c := f.network.NewClient(client.Config{URLs: []string{f.node.URL}})
 	_, err := c.Pay(t.Context(), f.network.MemberKeys[0], apitest.NewTransfers("a", 1), nil)
 	apitest.AssertEqual(t, "problem code", client.GetCode(err), "client_too_old")
@@ -79,8 +80,8 @@ func TestSettledIDWithoutAVerifiableReceiptIsUnknown(t *testing.T) {
 				w.WriteHeader(answer.status)
 				_ = json.NewEncoder(w).Encode(answer.body)
 			})
-			f.requireOutput(ExitUnknownOutcome, "transfer --json --id a --to member-1 --amount 1"+keyFlag, `"status": "unknown"`)
-			f.runCommand(ExitUnknownOutcome, "receipt member-0 a")
+			f.requireOutput(app.ExitUnknownOutcome, "transfer --json --id a --to member-1 --amount 1"+keyFlag, `"status": "unknown"`)
+			f.runCommand(app.ExitUnknownOutcome, "receipt member-0 a")
 		})
 	}
 }
@@ -94,9 +95,9 @@ func TestRepeatWithARemovedKeyReportsTheOutcome(t *testing.T) {
 	}
 	for _, expected := range []string{`"status": "settled"`, `"repeated": true`} {
 		for _, command := range commands {
-			f.requireOutput(ExitSuccess, command+flags, expected)
+			f.requireOutput(app.ExitSuccess, command+flags, expected)
 		}
 	}
-	f.requireOutput(ExitUnknownOutcome, "transfer --id fee --to member-1 --amount 5"+flags, "unauthorized_key")
+	f.requireOutput(app.ExitUnknownOutcome, "transfer --id fee --to member-1 --amount 5"+flags, "unauthorized_key")
 	f.requirePaidAmount(5_00)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"marlowe.example/marrow/internal/cli"
+	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/testing/lab/load"
 )
 
@@ -27,7 +27,7 @@ func NewRootCommand() *cobra.Command {
 	return root
 }
 
-func markUsageError(err error) error { return cli.WithExitCode(cli.ExitUsage, err) }
+func markUsageError(err error) error { return app.WithExitCode(app.ExitUsage, err) }
 
 // outputFlags are the flags of the commands that record a history.
 type outputFlags struct {

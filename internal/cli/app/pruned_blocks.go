@@ -1,0 +1,55 @@
+package app
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/operator/audit"
+	"marlowe.example/marrow/types"
+)
+
+// prunedBlockAttempts bounds the wait for a node that does not run.
+const prunedBlockAttempts = 8
+
+var ErrBlockNotFetched = errors.New("the home has pruned it, and no running node has supplied it")
+
+// NewBlockFetcher returns the function that gets the blocks which a home has pruned from a running node, or
+// nil if neither --node nor its variable names one. It connects at its first call.
+func (a *App) NewBlockFetcher(genesis *types.Genesis) audit.BlockFetcher {
+	if len(a.NodeURLs) == 0 && os.Getenv(NodeVariable) == "" {
+		return nil
+	}
+	connect := sync.OnceValues(func() (*client.Client, error) {
+		config, err := a.loadClientConfig()
+		if err != nil {
+			return nil, err
+		}
+		config.Genesis, config.AllowsStaleReads = genesis, true
+		config.MaxAttempts = prunedBlockAttempts * len(config.URLs)
+		config.IdleTimeout = cmp.Or(a.Timeout, time.Minute)
+		// The home's own header decides whether the block is the right one.
+		config.OnDisputed = func(*client.Problem) error { return nil }
+		return client.New(config)
+	})
+	return func(ctx context.Context, header *types.Header) (block *types.Block, _ error) {
+		c, err := connect()
+		if err == nil {
+			block, err = c.GetRawBlock(ctx, header.Height)
+		}
+		if err == nil && block.Header != *header {
+			err = fmt.Errorf("it has the hash %v, expected %v", block.Header.Hash(), header.Hash())
+		} else if err == nil {
+			err = block.CheckBody()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrBlockNotFetched, err)
+		}
+		return block, nil
+	}
+}

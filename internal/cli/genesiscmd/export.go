@@ -1,0 +1,309 @@
+package genesiscmd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/keycmd"
+	"marlowe.example/marrow/internal/cli/nodecmd"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/successor"
+	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
+)
+
+// genesisExport is one run of "marrow genesis export".
+type genesisExport struct {
+	*app.App
+	options                           successor.Options
+	hasHeight, hasLostBranch          bool
+	keepsConflicts                    bool
+	blockHash                         types.Hash
+	removed, kept                     []uint
+	home, reportPath, outputDirectory string
+	otherHomes, receiptPaths          []string
+
+	// sources are those of home and of otherHomes.
+	sources []*successor.Source
+}
+
+// laterItemsFile describes the items of one home that the successor lacks.
+type laterItemsFile struct {
+	Home   string `json:"home"`
+	Height uint64 `json:"height"`
+	File   string `json:"file"`
+	successor.ItemCounts
+}
+
+// reconciliation describes the files that list what the successor discards.
+type reconciliation struct {
+	laterFiles     []laterItemsFile
+	conflicts      successor.ItemCounts
+	keptConflicts  successor.ItemCounts
+	unproven       successor.ItemCounts
+	repaymentCount uint64
+	shortfallCount int
+}
+
+func NewExportGenesisCommand(a *app.App) (command *cobra.Command) {
+	e := &genesisExport{App: a}
+	e.options.OwnerKeys = map[string]types.PublicKey{}
+	command = a.NewCommand("export --home DIRECTORY", "Write the genesis of a successor network from a stopped node's home", func(ctx context.Context, _ []string) error {
+		e.hasHeight = command.Flag("height").Changed
+		return e.run(ctx)
+	})
+	app.AddHomeFlag(command, &e.home)
+	flags := command.Flags()
+	flags.StringVar(&e.outputDirectory, "output", "successor", "new `DIRECTORY` for the genesis and its files")
+	flags.Uint64Var(&e.options.Height, "height", 0, "finalized `HEIGHT` to continue from (default with --fork-report: the last common block)")
+	flags.StringVar(&e.reportPath, "fork-report", "", "apply the penalties of the fork report in `FILE`")
+	flags.StringArrayVar(&e.otherHomes, "other-home", nil,
+		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
+	flags.StringArrayVar(&e.receiptPaths, "receipt", nil, "receipt `FILE` that proves a block final which the homes have above their tips (repeatable)")
+	flags.BoolVar(&e.hasLostBranch, "lost-branch", false, "export although no member's node has one branch of the fork")
+	flags.BoolVar(&e.keepsConflicts, "keep-conflicts", false, "export a chosen branch although another has revoked the key of one of its transfers")
+	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
+		e.addOwnerKey)
+	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
+	flags.UintSliceVar(&e.kept, "keep-validator", nil, "keep these validator `INDEXES` although they have left in a discarded block")
+	flags.Func("block-hash", "fail unless the block at --height has this `HASH`; required for a disputed block", func(text string) error {
+		return e.blockHash.UnmarshalText([]byte(text))
+	})
+	flags.Func("start", "start `TIME` of the successor in RFC 3339 (default 1 ms after the block's time)", func(text string) error {
+		return e.options.Time.UnmarshalText([]byte(text))
+	})
+	return command
+}
+
+func (e *genesisExport) addOwnerKey(text string) (err error) {
+	member, keyText, hasKey := strings.Cut(text, "=")
+	if _, isRepeated := e.options.OwnerKeys[member]; isRepeated || !hasKey {
+		return errors.New("expected MEMBER=KEY, once per member")
+	}
+	e.options.OwnerKeys[member], err = keycmd.ParsePublicKey(keyText)
+	return err
+}
+
+func (e *genesisExport) run(ctx context.Context) error {
+	homes, progress := append([]string{e.home}, e.otherHomes...), app.NewThrottle(app.AuditProgressInterval)
+	for _, directory := range homes {
+		source, err := successor.OpenSource(directory, bls.NewScheme())
+		if err != nil {
+			return fmt.Errorf("%s is not the home of a stopped node: %w", directory, err)
+		}
+		defer source.Close()
+		source.FetchBlock = e.NewBlockFetcher(source.Genesis)
+		source.OnProgress = func(height, lastHeight uint64) {
+			progress.Do(func() { e.PrintNote("%s: read %d of %d blocks", directory, height, lastHeight) })
+		}
+		if e.sources = append(e.sources, source); source.Genesis.Hash() != e.sources[0].Genesis.Hash() {
+			return app.NewUsageError("--home and --other-home belong to different networks")
+		}
+	}
+	for _, path := range e.receiptPaths {
+		document, err := home.ParseFile(path, verify.ParseDocument)
+		if err != nil {
+			return err
+		}
+		if err := successor.ApplyReceipt(e.sources, document.Receipt); err != nil {
+			return fmt.Errorf("--receipt %s: %w", path, err)
+		}
+	}
+	if err := e.completeOptions(); err != nil {
+		return err
+	}
+	if err := os.Mkdir(e.outputDirectory, 0o755); err != nil {
+		return app.NewUsageError("%w: pass a new directory with --output", err)
+	}
+	genesis, files, err := e.writeFiles(ctx, homes)
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(e.outputDirectory))
+	}
+	return e.printSummary(genesis, files)
+}
+
+func addValidatorIndexes(validators *types.Bitmap, flagName string, indexes []uint) error {
+	for _, index := range indexes {
+		if index >= types.MaxValidators {
+			return app.NewUsageError("--%s is %d, expected a validator index", flagName, index)
+		}
+		validators.Add(types.NodeID(index))
+	}
+	return nil
+}
+
+// completeOptions checks the flags against the fork report and the home.
+func (e *genesisExport) completeOptions() error {
+	if err := cmp.Or(addValidatorIndexes(&e.options.Removed, "remove-validator", e.removed), addValidatorIndexes(&e.options.Kept, "keep-validator", e.kept)); err != nil {
+		return err
+	}
+	disputedHeight, err := e.applyReport()
+	if err != nil {
+		return err
+	}
+	if !e.hasHeight {
+		return app.NewUsageError("pass --height, or with --fork-report a report whose branches have a common parent")
+	}
+	hash, err := e.sources[0].ReadHash(e.options.Height)
+	switch {
+	case err != nil || hash == e.blockHash:
+		return err
+	case e.blockHash != types.Hash{}:
+		return fmt.Errorf("block %d of %s has the hash %v, expected %v: use a home of the agreed branch", e.options.Height, e.home, hash, e.blockHash)
+	case e.options.Height >= disputedHeight:
+		return app.NewUsageError("blocks from height %d are disputed; if the members have chosen the branch of %s, pass --block-hash %v", disputedHeight, e.home, hash)
+	}
+	return nil
+}
+
+// applyReport returns the lowest height that the given report or the home's own disputes.
+func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
+	source, disputedHeight := e.sources[0], uint64(math.MaxUint64)
+	halt, err := nodecmd.FindHalt(&source.Auditor, []string{e.home})
+	if halt != nil {
+		disputedHeight = halt.DisputedHeight
+	}
+	if halt != nil && halt.Report != nil {
+		e.options.Reports = []*types.ForkReport{halt.Report}
+	}
+	if err != nil || e.reportPath == "" {
+		return disputedHeight, err
+	}
+	document, err := home.ParseFile(e.reportPath, verify.ParseDocument)
+	if err != nil {
+		return 0, err
+	}
+	report := document.ForkReport
+	if report == nil {
+		return 0, app.NewUsageError("%s is not a fork report", e.reportPath)
+	}
+	if err := source.VerifyReport(report); err != nil {
+		return 0, fmt.Errorf("%s: %w", e.reportPath, err)
+	}
+	if !report.LacksEvidence {
+		e.options.Reports = nil // The homes' own reports can differ, and all members must export the same genesis.
+	}
+	if e.options.Reports = append(e.options.Reports, report); !e.hasHeight && !report.LacksCommonParent {
+		e.options.Height, e.hasHeight = report.Height-1, true
+	}
+	if halt == nil || halt.Report == nil || halt.Report.LacksCommonParent {
+		disputedHeight = math.MaxUint64 // The given report is at least as precise.
+	}
+	return min(disputedHeight, report.FindDisputedHeight()), nil
+}
+
+// writeFiles writes the genesis last, so that an interrupted export leaves none.
+func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, *reconciliation, error) {
+	branches, err := successor.ReadBranches(ctx, e.sources, &e.options)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !e.hasLostBranch && slices.ContainsFunc(e.options.Reports, branches.LacksBranch) {
+		return nil, nil, app.NewUsageError("no given home has one branch of the fork, so the successor would lose its " +
+			"transfers and key revocations: pass its home with --other-home, or --lost-branch if no node has it")
+	}
+	if !e.keepsConflicts {
+		if err := branches.CheckKeptTransfers(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	genesis, err := successor.Export(ctx, branches, &e.options, e.outputDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	files, err := e.writeReconciliation(ctx, genesis, branches, homes)
+	if err != nil {
+		return nil, nil, err
+	}
+	return genesis, files, e.locateOutput(home.GenesisFile).WriteJSON(genesis)
+}
+
+func (e *genesisExport) locateOutput(name string) app.OutputFile {
+	return app.OutputFile{Path: filepath.Join(e.outputDirectory, name)}
+}
+
+func (e *genesisExport) writeReconciliation(
+	ctx context.Context, genesis *types.Genesis, branches *successor.Branches, homes []string,
+) (*reconciliation, error) {
+	files := &reconciliation{laterFiles: make([]laterItemsFile, len(homes))}
+	for index, source := range e.sources {
+		suffix := []string{"", "-other", fmt.Sprint("-other-", index)}[min(index, 2)]
+		destination, file := e.locateOutput("later-transfers"+suffix+".csv"), &files.laterFiles[index]
+		file.Home, file.Height, file.File = homes[index], source.GetTipHeight(), destination.Path
+		if err := destination.Write(func(output io.Writer) (err error) {
+			file.ItemCounts, err = branches.WriteLaterItems(ctx, index, output)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	repaymentsErr := e.locateOutput(successor.RepaymentsFile).Write(func(output io.Writer) (err error) {
+		files.repaymentCount, err = branches.WriteRepayments(ctx, output)
+		return err
+	})
+	conflictsErr := e.locateOutput(successor.ConflictsFile).Write(func(output io.Writer) (err error) {
+		files.conflicts, err = branches.WriteConflicts(ctx, output)
+		return err
+	})
+	keptConflictsErr := e.locateOutput(successor.KeptConflictsFile).Write(func(output io.Writer) (err error) {
+		files.keptConflicts, err = branches.WriteKeptConflicts(ctx, output)
+		return err
+	})
+	shortfallsErr := e.locateOutput(successor.ShortfallsFile).Write(func(output io.Writer) (err error) {
+		files.shortfallCount, err = branches.WriteShortfalls(genesis, e.outputDirectory, output)
+		return err
+	})
+	unprovenErr := e.locateOutput(successor.UnprovenFile).Write(func(output io.Writer) (err error) {
+		files.unproven, err = branches.WriteUnprovenItems(ctx, output)
+		return err
+	})
+	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr, unprovenErr)
+}
+
+func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
+	supply, err := genesis.SumSupply()
+	if err != nil {
+		return err
+	}
+	path, formattedSupply := filepath.Join(e.outputDirectory, home.GenesisFile), types.FormatAmount(supply, genesis.Decimals)
+	penalized := slices.AppendSeq([]types.NodeID{}, e.options.Penalized.All())
+	removed := slices.AppendSeq([]types.NodeID{}, e.options.Removed.Subtract(e.options.Penalized).All())
+	return e.PrintResult(map[string]any{
+		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
+		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
+		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
+		"shortfall_count": files.shortfallCount, "unproven": files.unproven,
+	}, func() {
+		e.PrintTable(app.Row{"Genesis:", path}, app.Row{"Hash:", genesis.Hash()}, app.Row{"From height:", e.options.Height}, app.Row{"Block hash:", genesis.Predecessor.BlockHash},
+			app.Row{"Supply:", formattedSupply}, app.Row{"Validators:", len(genesis.Validators)}, app.Row{"Penalized:", penalized}, app.Row{"Removed:", removed})
+		for _, file := range files.laterFiles {
+			e.PrintLine("%s lists %d transfers and %d operations of %s, up to height %d, that the successor lacks",
+				file.File, file.TransferCount, file.OperationCount, file.Home, file.Height)
+		}
+		e.PrintLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
+			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
+		if files.shortfallCount > 0 {
+			e.PrintLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.shortfallCount)
+		}
+		if unproven := files.unproven; unproven != (successor.ItemCounts{}) {
+			e.PrintLine("%s lists %d transfers and %d operations of blocks that a lost node may have finalized: "+
+				"if a member has a receipt of one, all members export again with --receipt", successor.UnprovenFile, unproven.TransferCount, unproven.OperationCount)
+		}
+		if kept := files.keptConflicts; kept != (successor.ItemCounts{}) {
+			e.PrintLine("%s lists %d transfers and %d operations that the successor includes although another branch revoked their keys: "+
+				"an earlier --height leaves them out", successor.KeptConflictsFile, kept.TransferCount, kept.OperationCount)
+		}
+	})
+}

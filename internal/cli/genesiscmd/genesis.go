@@ -1,0 +1,128 @@
+// Package genesiscmd has the commands that create a network or a successor.
+package genesiscmd
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/keycmd"
+	"marlowe.example/marrow/internal/cli/submit"
+	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/ceremony"
+	"marlowe.example/marrow/types"
+)
+
+func NewGenesisCommand(a *app.App) *cobra.Command {
+	return app.NewGroup("genesis", "Found a network in a ceremony that shares no private key, or export a successor",
+		newEntryCommand(a), newCreateGenesisCommand(a), newCheckGenesisCommand(a), newInstallGenesisCommand(a), NewExportGenesisCommand(a),
+		NewRepayCommand(a))
+}
+
+func newEntryCommand(a *app.App) *cobra.Command {
+	var firm ceremony.Firm
+	var validator ceremony.Validator
+	var keyPath, directory string
+	command := a.NewCommand("entry NAME --key FILE", "Print a founding firm's signed entry: public keys and proofs of possession", func(_ context.Context, arguments []string) error {
+		if firm.Name = arguments[0]; directory != "" {
+			h, err := app.LoadNodeKeys(directory, false)
+			if err != nil {
+				return err
+			}
+			validator.Key, validator.ProofOfPossession = h.ValidatorKey.PublicKey(), h.ValidatorKey.ProvePossession()
+			validator.TransportKey, firm.Validator = h.TransportKey.PublicKey(), &validator
+		}
+		key, err := submit.ReadSigningKey(keyPath)
+		if err != nil {
+			return err
+		}
+		entry, err := ceremony.SignEntry(firm, key)
+		if err != nil {
+			return app.WithExitCode(app.ExitUsage, err)
+		}
+		return a.PrintJSON(entry)
+	})
+	flags := command.Flags()
+	flags.StringVar(&keyPath, "key", "", "`FILE` with the firm's owner key")
+	flags.StringVar(&firm.Balance, "balance", "0", "opening balance of account 0: an `AMOUNT` in addition to the deposit")
+	flags.StringVar(&directory, "home", "", "home `DIRECTORY` of the firm's validator, if it runs one")
+	flags.StringVar(&validator.Deposit, "deposit", "", "`AMOUNT` of the validator's deposit")
+	app.AddAddressFlag(command, &validator.Addresses)
+	keycmd.AddMemberFlags(command, &firm.PaymentKeys, &firm.AccountCount)
+	app.RequireFlags(command, "key")
+	command.MarkFlagsRequiredTogether("home", "deposit", "address")
+	return command
+}
+
+// genesisExpectation is what a firm knows about a genesis before it receives the file.
+type genesisExpectation struct {
+	hash      *types.Hash
+	entryPath string
+}
+
+func (e *genesisExpectation) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&e.entryPath, "entry", "", "fail unless the genesis has exactly the firm's entry in `FILE`")
+	command.Flags().Func("hash", "fail unless the genesis has this `HASH`", func(text string) error {
+		e.hash = new(types.Hash)
+		return e.hash.UnmarshalText([]byte(text))
+	})
+}
+
+func (e *genesisExpectation) readGenesis(path string) (*types.Genesis, error) {
+	genesis, err := app.ReadVerifiedGenesis(path)
+	if err != nil {
+		return nil, err
+	}
+	if e.hash != nil && genesis.Hash() != *e.hash {
+		return nil, fmt.Errorf("%s has the hash %v, expected %v: do not use it, and ask the cooperative for the agreed file", path, genesis.Hash(), *e.hash)
+	}
+	if e.entryPath == "" {
+		return genesis, nil
+	}
+	entry, err := home.ParseFile(e.entryPath, ceremony.ParseEntry)
+	if err != nil {
+		return nil, err
+	}
+	return genesis, ceremony.CheckEntry(genesis, entry)
+}
+
+func newCheckGenesisCommand(a *app.App) *cobra.Command {
+	var expectation genesisExpectation
+	command := a.NewCommand("check FILE", "Verify a genesis, and show its hash, parameters and firms", func(_ context.Context, arguments []string) error {
+		genesis, err := expectation.readGenesis(arguments[0])
+		if err != nil {
+			return err
+		}
+		if expectation.entryPath != "" {
+			a.PrintLine("The genesis has exactly the entry in %s", expectation.entryPath)
+		}
+		return printGenesis(a, genesis)
+	})
+	expectation.addFlags(command)
+	return command
+}
+
+func newInstallGenesisCommand(a *app.App) *cobra.Command {
+	var expectation genesisExpectation
+	var h home.Home
+	command := a.NewCommand("install FILE --home DIRECTORY", "Verify a genesis, and copy it into a node's home", func(_ context.Context, arguments []string) error {
+		if _, err := home.ReadConfig(h.Directory); err != nil {
+			return app.ExplainMissingHome(err)
+		}
+		genesis, err := expectation.readGenesis(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := app.InstallGenesis(genesis, arguments[0], h.Directory); err != nil {
+			return err
+		}
+		return a.PrintResult(map[string]any{"hash": genesis.Hash()}, func() {
+			a.PrintLine("Installed genesis %v. Start the node with: marrow node --home %s", genesis.Hash(), h.Directory)
+		})
+	})
+	expectation.addFlags(command)
+	app.AddHomeFlag(command, &h.Directory)
+	return command
+}

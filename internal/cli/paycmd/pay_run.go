@@ -1,0 +1,138 @@
+package paycmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/submit"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/types"
+)
+
+// paymentRun is one run of "marrow pay".
+type paymentRun struct {
+	run.Run
+	app        *app.App
+	connection *app.Connection
+	key        *types.PrivateKey
+	results    app.OutputFile
+	// inputComment ends a status report, and identifies the answered file.
+	inputComment string
+}
+
+// checkRows finds the rows that refuse the whole file: one with an unknown account, and any refused row of a table.
+// A conflict can show that the rows were numbered again, so that a new ID belongs to a paid row.
+func (r *paymentRun) checkRows(members []client.Member) error {
+	counts, problems := app.CountAccounts(members), r.NewRowErrors()
+	for index, transfer := range r.Transfers {
+		if problem := counts.FindUnknownAccount(transfer.From, transfer.To); problem != nil {
+			problems.Add(r.RowNumbers[index], problem)
+		} else if r.IsTable() {
+			problems.Add(r.RowNumbers[index], r.Results[index].Cause)
+		}
+	}
+	return problems.Err()
+}
+
+// encryptRemaining adds their details to the unpaid payments of a message.
+func (r *paymentRun) encryptRemaining(ctx context.Context) error {
+	if r.Message == nil || len(r.RemainingIndexes) == 0 {
+		return nil
+	}
+	readers, err := submit.FetchReaders(ctx, r.connection)
+	if err != nil {
+		return err
+	}
+	r.connection.Timer.Stop()
+	defer r.connection.ResetTimeout()
+	return readers.EncryptDetails(r.File, r.RemainingIndexes)
+}
+
+// hasThresholdPayee reports whether encryptRemaining can refuse a payment.
+func (r *paymentRun) hasThresholdPayee(members []client.Member) bool {
+	isPayee := map[string]bool{}
+	for _, index := range r.RemainingIndexes {
+		isPayee[r.Transfers[index].To.Member] = true
+	}
+	return slices.ContainsFunc(members, func(member client.Member) bool {
+		return isPayee[member.Name] && !ed25519.HasPrimeOrder(member.OwnerKey)
+	})
+}
+
+func (r *paymentRun) sendRemaining(ctx context.Context) error {
+	rowCount, remainingCount := len(r.Transfers), len(r.RemainingIndexes)
+	r.app.PrintNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.",
+		rowCount, r.SummarizeResults().RepeatedCount, remainingCount, r.formatSum(table.SumAmounts(r.ListRemaining())))
+	progress := rate.Sometimes{Interval: app.PayProgressInterval}
+	return r.SendRemaining(ctx, r.key, func(finishedCount int) {
+		r.connection.ResetTimeout()
+		printProgress := func() {
+			r.app.PrintNote("%d of %d rows are final", rowCount-remainingCount+finishedCount, rowCount)
+		}
+		if finishedCount == remainingCount {
+			printProgress()
+		} else {
+			progress.Do(printProgress)
+		}
+	})
+}
+
+func (r *paymentRun) formatSum(sum *table.Sum) string { return sum.FormatAmount(r.Genesis.Decimals) }
+
+// answerRefusal writes the status of a message that is refused as a whole.
+func (r *paymentRun) answerRefusal(ctx context.Context, cause error) error {
+	result, err := r.BuildGroupResult(ctx, cause)
+	if err != nil {
+		return fmt.Errorf("no rejection was written to %s: %w", r.results.Path, err)
+	}
+	return r.results.Write(func(output io.Writer) error { return r.Message.WriteGroupStatus(output, result) })
+}
+
+// paymentSummary is the JSON output of "marrow pay".
+type paymentSummary struct {
+	run.Summary
+	ResultsFile   string `json:"results_file"`
+	GenesisSource string `json:"genesis_source"`
+}
+
+// reportResults writes what is known about each row, also after sendErr.
+func (r *paymentRun) reportResults(sendErr error) error {
+	summary, path := r.SummarizeResults(), r.results.Path
+	output := paymentSummary{summary, path, submit.GetGenesisSource(r.app)}
+	outputErr := errors.Join(r.writeResultsFile(), r.app.PrintResult(output, func() {
+		r.app.PrintTable(
+			app.Row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified",
+				summary.SettledCount, summary.RowCount, summary.SettledAmount)},
+			app.Row{"Rejected:", summary.RejectedCount}, app.Row{"Conflicts and duplicates:", summary.ConflictCount},
+			app.Row{"Expired:", summary.ExpiredCount}, app.Row{"Unknown:", summary.UnknownCount},
+			app.Row{"Final before this run:", summary.RepeatedCount}, app.Row{"Results:", path})
+	}))
+	causes := r.ListCauses()
+	switch err := errors.Join(sendErr, outputErr); {
+	case err != nil:
+		return app.WithExitCode(app.ExitUnknownOutcome,
+			fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
+	case summary.UnknownCount > 0:
+		return app.WithExitCode(app.ExitUnknownOutcome,
+			fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
+	case summary.ExpiredCount > 0:
+		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', "+
+			"and run the same file again", summary.ExpiredCount)
+	case summary.ConflictCount > 0:
+		return fmt.Errorf("%d of %d rows are refused in %s; another run may have paid them: check each with "+
+			"'marrow receipt' before you change its id:\n%s", summary.ConflictCount, summary.RowCount, path, causes)
+	case summary.RejectedCount > 0:
+		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each",
+			summary.RejectedCount, summary.RowCount, path)
+	}
+	return nil
+}

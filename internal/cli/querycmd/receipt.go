@@ -1,0 +1,72 @@
+package querycmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/submit"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/types"
+)
+
+func NewReceiptCommand(a *app.App) *cobra.Command {
+	var receiptPath string
+	command := a.NewCommand("receipt MEMBER ID", "Look up and verify the outcome of a transfer or an operation", func(ctx context.Context, arguments []string) error {
+		member, id := arguments[0], arguments[1]
+		if err := errors.Join(types.ValidateMemberName(member), types.ValidateID(id), submit.NewReceiptFile(receiptPath).CheckWritable()); err != nil {
+			return app.WithExitCode(app.ExitUsage, err)
+		}
+		return a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
+			c.PrintsDisputed = true
+			var lookup *client.Lookup
+			err := submit.ConfirmRefusal(ctx, a, c, func() (err error) {
+				lookup, err = lookUpOutcome(ctx, c, member, id)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			if c.Dispute.Load() != nil {
+				return printDisputedLookup(a, lookup)
+			}
+			if lookup.Receipt != nil {
+				return submit.ReportReceipt(ctx, a, c, lookup.Receipt, receiptPath, lookup.Receipt)
+			}
+			if err = submit.CheckIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
+				err = app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, "+
+					"or repeat the command that has sent it. A payment of a pacs.008 message has its UETR, if any, as its ID", id, member))
+			}
+			return errors.Join(err, a.PrintResult(lookup, func() { a.PrintLine("%s: %s at %s", id, lookup.Status, app.FormatBlock(lookup.AtBlock)) }))
+		})
+	})
+	submit.AddReceiptFlag(command, &receiptPath)
+	return command
+}
+
+// printDisputedLookup writes no receipt file, which would verify on either branch.
+func printDisputedLookup(a *app.App, lookup *client.Lookup) error {
+	return a.PrintResult(lookup, func() {
+		a.PrintLine("%s: %s. On this node's branch it is %s.", lookup.ID, app.DisputedLabel, lookup.Status)
+		if lookup.Receipt != nil {
+			at := client.AtBlock{Height: lookup.Receipt.Height, BlockTime: lookup.Receipt.BlockTime, IsDisputed: true}
+			a.PrintLine("At %s: %s", app.FormatBlock(at), run.DescribeContent(lookup.Receipt))
+		}
+	})
+}
+
+// lookUpOutcome is GetOutcome with a receipt for c.DocumentVerifier.
+func lookUpOutcome(ctx context.Context, c *app.Connection, member, id string) (*client.Lookup, error) {
+	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: member, IDs: []string{id}})
+	if err != nil {
+		return nil, err
+	}
+	if receipt := lookups[0].Receipt; receipt != nil {
+		err = c.AttachSteps(ctx, receipt, c.DocumentVerifier)
+	}
+	return &lookups[0], err
+}

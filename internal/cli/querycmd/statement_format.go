@@ -1,0 +1,145 @@
+package querycmd
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/safetext"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/format/statementcsv"
+	"marlowe.example/marrow/types"
+)
+
+// statementFormat writes a statement part by part, and keeps no entry.
+type statementFormat interface {
+	writeOpening(io.Writer, *client.StatementOpening) error
+	writeEntry(io.Writer, *client.Entry) error
+	writeClosing(io.Writer, *client.StatementClosing) error
+}
+
+// entryLayout has fixed widths, because aligning to the content would need all entries in memory.
+const entryLayout = "%-*s  %-14s  %-8s  %s  %16s  %16s  %-26s  %s"
+
+// tableStatement is the format for terminals.
+type tableStatement struct {
+	selector types.AccountSelector
+	timeZone *time.Location
+}
+
+func (t tableStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+	balance := opening.OpeningBalance
+	if opening.IsDisputed {
+		balance += " (" + app.DisputedLabel + ")"
+	}
+	if err := app.WriteTextLine(output, "Opening balance of %v: %s", t.selector, balance); err != nil {
+		return err
+	}
+	return t.writeHeader(output, "BALANCE")
+}
+
+func (t tableStatement) getTimeWidth() int {
+	if t.timeZone == nil {
+		return len(app.TimeLayout) - len("07:00")
+	}
+	return len(app.TimeLayout)
+}
+
+// formatAccounts omits the own account unless there can be several.
+func (t tableStatement) formatAccounts(own, counterparty any) string {
+	if t.selector.IsWildcard {
+		return fmt.Sprintf("%-18v  %-18v", own, counterparty)
+	}
+	return fmt.Sprintf("%-18v", counterparty)
+}
+
+func (t tableStatement) writeHeader(output io.Writer, balanceTitle string) error {
+	accounts := t.formatAccounts("ACCOUNT", "COUNTERPARTY")
+	return app.WriteTextLine(output, entryLayout, t.getTimeWidth(), "TIME", "CURSOR", "KIND", accounts, "AMOUNT", balanceTitle, "ID", "MEMO")
+}
+
+func (t tableStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+	own, counterparty, sign, kind := entry.To, entry.From, "+", string(entry.Kind)
+	if t.selector.Matches(entry.From) {
+		own, counterparty, sign = entry.From, entry.To, "-"
+	}
+	if t.selector.Matches(counterparty) {
+		sign = "±"
+	}
+	if entry.IsDisputed {
+		kind += " (" + app.DisputedLabel + ")"
+	}
+	return app.WriteTextLine(output, entryLayout, t.getTimeWidth(), app.FormatTimeIn(entry.BlockTime, t.timeZone), entry.Cursor, kind,
+		t.formatAccounts(own, counterparty), sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)
+}
+
+func (t tableStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+	completeness := "complete"
+	if closing.IsDisputed {
+		completeness = app.DisputedLabel
+	} else if !closing.IsComplete {
+		completeness = "INCOMPLETE, because finality has not passed the end of the range"
+	}
+	return app.WriteTextLine(output, "Closing balance of %v: %s (%s), as of %s", t.selector, closing.ClosingBalance, completeness, app.FormatBlock(closing.AtBlock))
+}
+
+type csvStatement struct {
+	isTerminal bool
+	timeZone   *time.Location
+}
+
+func (csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+	_, err := output.Write(statementcsv.AppendOpening(nil, opening))
+	return err
+}
+
+func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+	if s.isTerminal {
+		entry.ID, entry.Memo = safetext.EscapeTerminal(entry.ID), safetext.EscapeTerminal(entry.Memo)
+	}
+	const typicalRecordBytes = 192
+	_, err := output.Write(statementcsv.AppendEntry(make([]byte, 0, typicalRecordBytes), entry, cmp.Or(s.timeZone, time.UTC)))
+	return err
+}
+
+func (csvStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+	_, err := output.Write(statementcsv.AppendClosing(nil, closing))
+	return err
+}
+
+// jsonStatement is one object: the opening's fields, entries, and the closing's fields.
+type jsonStatement struct{ separator string }
+
+func (*jsonStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+	fields := struct {
+		*client.StatementOpening
+		IsOpeningProven bool `json:"opening_proven"`
+	}{opening, opening.IsProven}
+	return writeJSONFields(output, "{", fields, `,"entries":[`)
+}
+
+func (s *jsonStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+	prefix := s.separator + "\n{"
+	s.separator = ","
+	return writeJSONFields(output, prefix, entry, "}")
+}
+
+func (*jsonStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+	fields := struct {
+		*client.StatementClosing
+		IsClosingProven bool `json:"closing_proven"`
+	}{closing, closing.IsProven}
+	return writeJSONFields(output, "\n],", fields, "}\n")
+}
+
+// writeJSONFields writes object with prefix and suffix in place of its braces.
+func writeJSONFields(output io.Writer, prefix string, object any, suffix string) error {
+	encoded, err := json.Marshal(object)
+	if err == nil {
+		_, err = fmt.Fprintf(output, "%s%s%s", prefix, encoded[1:len(encoded)-1], suffix)
+	}
+	return err
+}

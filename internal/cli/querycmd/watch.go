@@ -1,0 +1,58 @@
+package querycmd
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/types"
+)
+
+func NewWatchCommand(a *app.App) *cobra.Command {
+	var cursor string
+	const summary = "Follow the finalized entries of an account, or of all in 'MEMBER/*', until Ctrl-C or --timeout"
+	command := a.NewCommand("watch ACCOUNT", summary, func(ctx context.Context, arguments []string) error {
+		selector, err := parseEntrySelector(a, arguments[0])
+		if err != nil {
+			return err
+		}
+		return a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error { return WatchEntries(ctx, a, c, selector, cursor) })
+	})
+	command.Flags().StringVar(&cursor, "cursor", "", "start after this entry's `CURSOR`, or 'latest' for only new entries (default the first entry)")
+	a.AddTimeZoneFlag(command)
+	return command
+}
+
+func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector types.AccountSelector, cursor string) error {
+	if err := a.SelectReadTrust(ctx, c); err != nil {
+		return err
+	}
+	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.IsJSON}
+	query.Account, query.Member = splitSelector(selector)
+	c.PrintsDisputed = true
+	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.
+	if _, err := c.ListEntries(ctx, query); err != nil {
+		return err
+	}
+	c.IsTimeoutFixed.Store(true)
+	if query.Cursor = cursor; a.Timeout == 0 {
+		c.Timer.Stop()
+	}
+	printEntry := func(entry *client.Entry) error { return json.NewEncoder(a).Encode(entry) }
+	if !a.IsJSON {
+		table := tableStatement{selector, a.TimeZone}
+		printEntry = func(entry *client.Entry) error { return table.writeEntry(a, entry) }
+		if err := table.writeHeader(a, ""); err != nil {
+			return err
+		}
+	}
+	if err := c.WatchEntries(ctx, query, printEntry); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
