@@ -53,3 +53,22 @@ func TestMalformedDetailsDoNotFailAStatement(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptFindsAPaymentByEachReference(t *testing.T) {
+	f, flags := newPayingFixture(t)
+	f.requireStatuses(formatPacs008("message",
+		testPayment{instructionID: "instruction", endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1},
+		testPayment{endToEndID: "RENT", transactionID: "tx-2", uetrNumber: 2, amount: "1.00"},
+		testPayment{endToEndID: "Ma\u0308rz", uetrNumber: 3},
+		testPayment{uetrNumber: 4}), flags, "ACSC ACSC ACSC ACSC")
+	keyFlag := " --key " + f.writeKey(f.network.MemberKeys[0])
+	for reference, number := range map[string]int{"instruction": 1, "tx-1": 1, "tx-2": 2, "M\u00e4rz": 3} {
+		f.requireOutput(app.ExitUnknownOutcome, "receipt member-0 "+reference, "search for it with --key")
+		f.requireOutput(app.ExitSuccess, "receipt member-0 "+reference+keyFlag, formatUETR(number))
+	}
+	f.requireOutput(app.ExitUsage, "receipt member-0 RENT"+keyFlag, "2 payments have the reference")
+	f.requireOutput(app.ExitUsage, "receipt member-0 tx-1 --day 2027-01-01", "--key, which is missing")
+	for _, arguments := range []string{"member-0 NOTPROVIDED", "member-0 tx-1 --to 2001-01-01", "member-1 tx-1"} {
+		f.requireOutput(app.ExitUnknownOutcome, "receipt "+arguments+keyFlag, "has no outcome yet")
+	}
+}

@@ -16,16 +16,27 @@ import (
 
 func NewReceiptCommand(a *app.App) *cobra.Command {
 	var receiptPath string
+	var search referenceSearch
 	command := a.NewCommand("receipt MEMBER ID", "Look up and verify the outcome of a transfer or an operation", func(ctx context.Context, arguments []string) error {
 		member, id := arguments[0], arguments[1]
 		if err := errors.Join(types.ValidateMemberName(member), types.ValidateID(id), submit.NewReceiptFile(receiptPath).CheckWritable()); err != nil {
 			return app.WithExitCode(app.ExitUsage, err)
 		}
+		if err := search.resolveFlags(a, member); err != nil {
+			return err
+		}
 		return a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
 			c.PrintsDisputed = true
 			var lookup *client.Lookup
 			err := submit.ConfirmRefusal(ctx, a, c, func() (err error) {
-				lookup, err = lookUpOutcome(ctx, c, member, id)
+				if lookup, err = lookUpOutcome(ctx, c, member, id); err != nil || lookup.Status != types.StatusUnknown {
+					return err
+				}
+				paymentID, err := search.findID(ctx, a, c, id)
+				if err == nil && paymentID != "" {
+					a.PrintLine("%q is a reference of the payment %q", id, paymentID)
+					lookup, err = lookUpOutcome(ctx, c, member, paymentID)
+				}
 				return err
 			})
 			if err != nil {
@@ -39,12 +50,14 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 			}
 			if err = submit.CheckIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
 				err = app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, "+
-					"or repeat the command that has sent it. A payment of a pacs.008 message has its UETR, if any, as its ID", id, member))
+					"or repeat the command that has sent it. If it is the EndToEndId, TxId or InstrId of a payment with another ID, "+
+					"search for it with --key", id, member))
 			}
 			return errors.Join(err, a.PrintResult(lookup, func() { a.PrintLine("%s: %s at %s", id, lookup.Status, app.FormatBlock(lookup.AtBlock)) }))
 		})
 	})
 	submit.AddReceiptFlag(command, &receiptPath)
+	search.addFlags(a, command)
 	return command
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // XML cannot contain these characters.
@@ -71,6 +73,15 @@ func DecodeDetails(plaintext []byte) (Details, error) {
 		rest = tail
 	}
 	return details, nil
+}
+
+// HasReference reports whether reference is one of the payment's own, in any Unicode normalization.
+func (d Details) HasReference(reference string) bool {
+	r := References{InstructionID: d["PmtId/InstrId"], EndToEndID: d["PmtId/EndToEndId"],
+		TransactionID: d["PmtId/TxId"], UETR: d["PmtId/UETR"]}.RemovePlaceholders()
+	return slices.ContainsFunc([]string{r.InstructionID, r.EndToEndID, r.TransactionID, r.UETR}, func(own string) bool {
+		return own != "" && norm.NFC.String(own) == norm.NFC.String(reference)
+	})
 }
 
 // NewUnreadableDetails returns details for which a statement shows only cause.
