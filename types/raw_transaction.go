@@ -58,7 +58,7 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 	if !r.parseEnvelope(data) {
 		return nil, errTruncatedTransaction
 	}
-	expiry := int64(binary.BigEndian.Uint64(data[memberOffset+1+len(r.Member):]))
+	expiry := r.readExpiryMillis(data)
 	if err := r.validateEnvelope(data[0]&^formatFlags, expiry); err != nil {
 		return nil, err
 	}
@@ -85,18 +85,46 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 		}
 		maxDetailsBytes = max(maxDetailsBytes, len(item.Details()))
 	}
-	if len(rest) < len(Signature{}) {
-		return nil, errTruncatedTransaction
-	}
-	end := len(data) - len(rest) + len(Signature{})
-	r.Bytes = data[:end:end]
-	if r.HasDetails || r.ItemCount > 1 {
+	if rest, err = r.setBytes(data, rest); err == nil && (r.HasDetails || r.ItemCount > 1) {
 		err = r.validateSizes(maxDetailsBytes)
 	}
 	if err == nil && r.SecondaryIDCount > 0 {
 		err = r.validateSecondaryIDs()
 	}
-	return data[end:], err
+	return rest, err
+}
+
+// ParseValidated is Parse for a transaction that Parse has accepted before. It checks only that data is complete.
+func (r *RawTransaction) ParseValidated(data []byte) (rest []byte, err error) {
+	if !r.parseEnvelope(data) {
+		return nil, errTruncatedTransaction
+	}
+	r.Expiry, rest = time.UnixMilli(r.readExpiryMillis(data)).UTC(), data[r.getItemsOffset():]
+	var isComplete bool
+	item := r.newItemParser()
+	for index := range r.ItemCount {
+		if rest, isComplete = item.parseNext(rest); !isComplete {
+			return nil, item.describeIncomplete(index)
+		}
+		if item.Kind == ItemSecondaryID {
+			r.SecondaryIDCount++
+		}
+	}
+	return r.setBytes(data, rest)
+}
+
+func (r *RawTransaction) readExpiryMillis(data []byte) int64 {
+	return int64(binary.BigEndian.Uint64(data[memberOffset+1+len(r.Member):]))
+}
+
+// setBytes ends the transaction at the start of data with the signature at the start of tail.
+func (r *RawTransaction) setBytes(data, tail []byte) (rest []byte, err error) {
+	if len(tail) < len(Signature{}) {
+		return nil, errTruncatedTransaction
+	}
+	end := len(data) - len(tail) + len(Signature{})
+	r.Bytes = data[:end:end]
+	return data[end:], nil
 }
 
 // validateSizes checks the limits that depend on all items, and leaves each transaction one encoding.

@@ -18,7 +18,7 @@ func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err
 	e.ledger.flush()
 	defer e.ledger.scratch.releaseInput()
 	err = e.runStep(func() error {
-		transactions, err := e.ledger.scratch.parseBatch(batch.Bytes)
+		transactions, err := e.ledger.scratch.parseBatch(batch.Bytes, batch.summary.Load())
 		if isFull = e.usage.batchCount == types.MaxBatchesPerBlock; err != nil || isFull {
 			return err
 		}
@@ -59,10 +59,12 @@ func (e *Execution) recordConsumedBatch(hash types.Hash, skippedBytes int) {
 
 // verifySignatures also checks the filtered batches that no BatchVerifier has accepted by now.
 func (e *Execution) verifySignatures() bool {
-	remainder := BatchVerifier{genesisHash: e.ledger.genesisHash, signingPrefix: e.ledger.signingPrefix, signatures: e.signatures}
-	remainder.addSignatures(slices.DeleteFunc(e.filtered, (*Batch).IsVerified))
+	remainder := newBatchEquation(e.ledger.genesisHash, e.signatures)
+	for _, batch := range slices.DeleteFunc(e.filtered, (*Batch).IsVerified) {
+		remainder.addBatch(batch)
+	}
 	e.filtered = nil
-	return remainder.concludeEquation(nil)
+	return remainder.conclude()
 }
 
 // executeAdmissible returns the executed ones of transactions, which were parsed from

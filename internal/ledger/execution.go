@@ -178,7 +178,7 @@ func (e *Execution) ApplyBatch(batch []byte) error {
 }
 
 func (e *Execution) applyTransactions(batch []byte) error {
-	transactions, err := e.ledger.scratch.parseBatch(batch)
+	transactions, err := e.ledger.scratch.parseBatch(batch, nil)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func (e *Execution) FilterRegistrations(batch []byte) (included []byte, err erro
 		if !e.rules.HasIncarnations || e.signatures == nil {
 			return errors.New("the block cannot have a leader's registrations")
 		}
-		transactions, err := e.ledger.scratch.parseBatch(batch)
+		transactions, err := e.ledger.scratch.parseBatch(batch, nil)
 		if err != nil {
 			return err
 		}

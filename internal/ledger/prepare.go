@@ -47,6 +47,8 @@ type scratch struct {
 	leafHasher   batchsha.Hasher
 	digests      [][32]byte
 	addresses    cacheline.Addresses
+	// knownIDs, unless empty, has the digests of the batch's items that are not prepared yet.
+	knownIDs []types.IDDigest
 }
 
 // releaseInput drops the references to the caller's bytes.
@@ -55,7 +57,7 @@ func (s *scratch) releaseInput() {
 	clear(s.items[:cap(s.items)])
 	clear(s.lookups[:cap(s.lookups)])
 	clear(s.members[:cap(s.members)])
-	s.transactions = s.transactions[:0]
+	s.transactions, s.knownIDs = s.transactions[:0], nil
 }
 
 // appendElement extends list by one element with unspecified content. Setting its fields
@@ -69,10 +71,15 @@ func appendElement[T any](list *[]T) *T {
 	return &(*list)[index]
 }
 
-func (s *scratch) parseBatch(batch []byte) ([]types.RawTransaction, error) {
+// parseBatch leaves the validation and the ID digests to summary, unless that is nil.
+func (s *scratch) parseBatch(batch []byte, summary *batchSummary) ([]types.RawTransaction, error) {
 	cacheline.PrefetchSlice(batch)
+	parse := (*types.RawTransaction).Parse
+	if s.knownIDs = nil; summary != nil {
+		parse, s.knownIDs = (*types.RawTransaction).ParseValidated, summary.ids
+	}
 	for len(batch) > 0 {
-		rest, err := appendElement(&s.transactions).Parse(batch)
+		rest, err := parse(appendElement(&s.transactions), batch)
 		if err != nil {
 			return nil, fmt.Errorf("transaction %d: %w", len(s.transactions)-1, err)
 		}
@@ -125,20 +132,32 @@ func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
 			appendElement(&scratch.lookups).name = item.ToMember
 			prepared := appendElement(&scratch.items)
 			prepared.bytes, prepared.amount, prepared.fromNumber, prepared.toNumber = item.Bytes, item.Amount, item.FromNumber, item.ToNumber
-			prepared.kind = item.Kind
+			if prepared.kind = item.Kind; len(scratch.knownIDs) > 0 {
+				continue
+			}
 			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 		}
 		if CountsAsOperation(raw) || len(scratch.items) >= prefetchItems {
 			break
 		}
 	}
-	scratch.digests = scratch.idHasher.AppendDigests(scratch.digests[:0])
-	for index := range scratch.items {
-		item := &scratch.items[index]
-		item.digest = types.IDDigest(scratch.digests[index][:])
+	scratch.setDigests()
+	scratch.resolveAccounts(e.state.registry, transactions)
+}
+
+// setDigests consumes knownIDs, or else the messages in idHasher.
+func (s *scratch) setDigests() {
+	s.digests = s.idHasher.AppendDigests(s.digests[:0])
+	for index := range s.items {
+		item := &s.items[index]
+		if len(s.knownIDs) > 0 {
+			item.digest = s.knownIDs[index]
+		} else {
+			item.digest = types.IDDigest(s.digests[index][:])
+		}
 		item.idKey, item.idShard = hashID(&item.digest)
 	}
-	scratch.resolveAccounts(e.state.registry, transactions)
+	s.knownIDs = s.knownIDs[min(len(s.items), len(s.knownIDs)):]
 }
 
 // resolveAccounts consumes lookups, which names each transaction's member and then its recipients.

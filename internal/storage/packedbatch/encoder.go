@@ -28,7 +28,7 @@ var packedPool = sync.Pool{New: func() any { return new(Packed) }}
 // Release ends the use of p's memory.
 func (p *Packed) Release() { packedPool.Put(p) }
 
-// Pack returns nil unless batch is a sequence of at least one well-formed transaction.
+// Pack returns nil unless batch is a sequence of at least one complete transaction. It validates no field.
 func (e *Encoder) Pack(batch []byte) *Packed {
 	if e.dictionary.nameIndexes == nil {
 		e.dictionary = dictionaryBuilder{nameIndexes: map[string]uint32{}, signerIndexes: map[string]uint32{}}
@@ -39,8 +39,8 @@ func (e *Encoder) Pack(batch []byte) *Packed {
 	var err error
 	isValid := len(batch) > 0 && len(batch) <= types.MaxBatchBytes
 	for rest := batch; isValid && len(rest) > 0; {
-		rest, err = raw.Parse(rest)
-		isValid = err == nil && p.addTransaction(&raw, &e.dictionary)
+		rest, err = raw.ParseValidated(rest)
+		isValid = err == nil && raw.ItemCount > 0 && p.addTransaction(&raw, &e.dictionary)
 	}
 	if !isValid || len(e.dictionary.nameIndexes) > maxNames {
 		p.Release()
