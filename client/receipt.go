@@ -48,7 +48,11 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 	if len(response.Results) != len(sent) {
 		return fmt.Errorf("%w: %d results for %d transactions", ErrInvalidResponse, len(response.Results), len(sent))
 	}
-	blocks := make(map[uint64]*provenBlock)
+	blocks, outcomeCount := make(map[uint64]*provenBlock), 0
+	for index := range response.Results {
+		outcomeCount += len(response.Results[index].Outcomes)
+	}
+	proofs := make([]outcomeProof, outcomeCount)
 	for index := range response.Results {
 		result := &response.Results[index]
 		if result.Error != nil {
@@ -56,9 +60,10 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 				return fmt.Errorf("%w: error %s applies to one ID, but is given for a transaction", ErrInvalidResponse, result.Error.Code)
 			}
 			result.Outcomes = nil
-		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes); err != nil {
+		} else if err := c.collectLeaves(blocks, &sent[index].raw, result.Outcomes, proofs); err != nil {
 			return markInvalid(err)
 		}
+		proofs = proofs[len(result.Outcomes):]
 	}
 	verified, err := c.verifyFinalityList(ctx, current, len(response.Proofs), func(index int) []byte { return response.Proofs[index].Finality })
 	if err != nil {
@@ -83,12 +88,13 @@ func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*o
 	return c.verifyStatusesWithoutReceipt(ctx, current, sent, response)
 }
 
-// collectLeaves adds the leaves that outcomes claim for raw's items to blocks.
-func (c *Client) collectLeaves(blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome) error {
+// collectLeaves adds the leaves that outcomes claim for raw's items to blocks. It fills the start of proofs.
+func (c *Client) collectLeaves(
+	blocks map[uint64]*provenBlock, raw *types.RawTransaction, outcomes []Outcome, proofs []outcomeProof,
+) error {
 	if len(outcomes) != raw.CountPrimaryItems() {
 		return fmt.Errorf("%d outcomes for %d transfers", len(outcomes), raw.CountPrimaryItems())
 	}
-	proofs := make([]outcomeProof, len(outcomes))
 	for index, item := range raw.PrimaryItems() {
 		outcome := &outcomes[index]
 		code, isValid := parseCode(outcome)

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/internal/format/submitjson"
 	"marlowe.example/marrow/types"
 )
 
@@ -202,15 +202,12 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 	for index, transaction := range transactions {
 		submission.Transactions[index] = transaction.raw.Bytes
 	}
-	body, err := json.Marshal(&submission)
+	body, err := c.fetchBytes(ctx, current, request{path: "/v1/transactions", body: submitjson.EncodeRequest(&submission), wait: wait})
 	if err != nil {
-		return nil, permanentError{err}
-	}
-	if body, err = c.fetchBytes(ctx, current, request{path: "/v1/transactions", body: body, wait: wait}); err != nil {
 		return nil, err
 	}
 	response := new(SubmitResponse)
-	if err := decodeResponse(body, response); err != nil {
+	if err := submitjson.DecodeResponse(body, response, decodeResponse); err != nil {
 		return nil, err
 	}
 	return response, c.verifyResponse(ctx, current, transactions, response)

@@ -13,6 +13,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/strictjson"
+	"marlowe.example/marrow/internal/format/submitjson"
 )
 
 const (
@@ -159,13 +160,20 @@ func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer responseBuffers.Put(buffer)
 	buffer.Reset()
-	if err := json.MarshalWrite(buffer, response); err != nil {
+	submitted, isSubmitted := response.(*apitypes.SubmitResponse)
+	if !isSubmitted {
+		if err := json.MarshalWrite(buffer, response); err != nil {
+			return err
+		}
+	} else if encoded, err := submitjson.AppendResponse(buffer.AvailableBuffer(), submitted); err != nil {
 		return err
+	} else {
+		*buffer = *bytes.NewBuffer(encoded)
 	}
 	if disputed := s.formatDisputedHeader(response); disputed != "" {
 		w.Header().Set(apitypes.DisputedHeader, disputed)
 	}
-	if submitted, isSubmitted := response.(*apitypes.SubmitResponse); isSubmitted && countOverloaded(submitted) > 0 {
+	if isSubmitted && countOverloaded(submitted) > 0 {
 		setRetryAfter(w)
 	}
 	w.Header().Set("Content-Type", mediaTypeJSON)

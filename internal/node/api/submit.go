@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/format/submitjson"
 )
 
 const (
@@ -58,19 +59,33 @@ func (s *Server) checkCapacity(prefix []byte) error {
 	return err
 }
 
+// decodeSubmission also returns the base64 errors by the index of their transaction.
+func decodeSubmission(body []byte) (request apitypes.SubmitRequest, base64Errors map[int]error, _ error) {
+	if submitjson.DecodeCompactRequest(body, &request) {
+		return request, nil, nil
+	}
+	var decoded submitRequest
+	if err := decodeBody(body, apitypes.MaxTransactionsPerRequest, &decoded); err != nil {
+		return request, nil, err
+	}
+	request, base64Errors = apitypes.SubmitRequest{WaitMilliseconds: decoded.WaitMilliseconds}, map[int]error{}
+	for index, encoded := range decoded.Encoded {
+		if request.Transactions = append(request.Transactions, encoded.bytes); encoded.err != nil {
+			base64Errors[index] = encoded.err
+		}
+	}
+	return request, base64Errors, nil
+}
+
 func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
-	var request submitRequest
-	if err := decodeBody(body, apitypes.MaxTransactionsPerRequest, &request); err != nil {
+	request, base64Errors, err := decodeSubmission(body)
+	if err != nil {
 		return nil, err
 	}
-	wait := time.Duration(request.WaitMilliseconds) * time.Millisecond
-	if len(request.Encoded) == 0 || wait > apitypes.MaxWait {
+	transactions, wait := request.Transactions, time.Duration(request.WaitMilliseconds)*time.Millisecond
+	if len(transactions) == 0 || wait > apitypes.MaxWait {
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d transactions and wait_ms %d, expected at least 1 and at most %d",
-			len(request.Encoded), request.WaitMilliseconds, apitypes.MaxWait.Milliseconds())
-	}
-	transactions := make([][]byte, len(request.Encoded))
-	for index, encoded := range request.Encoded {
-		transactions[index] = encoded.bytes
+			len(transactions), request.WaitMilliseconds, apitypes.MaxWait.Milliseconds())
 	}
 	start := time.Now()
 	response, err := s.config.Ingress.Submit(r.Context(), transactions, wait)
@@ -86,11 +101,11 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 	if countOverloaded(response) == len(response.Results) {
 		return nil, response.Results[0].Error
 	}
-	for index, encoded := range request.Encoded {
+	for index := range response.Results {
 		response.Results[index].Error = s.replaceOutdatedRefusal(response.Results[index].Error)
-		if encoded.err != nil {
-			response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", encoded.err)
-		}
+	}
+	for index, err := range base64Errors {
+		response.Results[index].Error = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "%v", err)
 	}
 	s.metrics.observeSubmission(response, wait > 0, time.Since(start))
 	return response, nil

@@ -18,7 +18,7 @@ import (
 
 const (
 	maxViolations = 200
-	// maxConcurrentShards bounds the memory for transfers. Each shard uses up to four cores.
+	// maxConcurrentShards bounds the memory for transfers. Each shard uses up to eight cores.
 	maxConcurrentShards = 3
 )
 

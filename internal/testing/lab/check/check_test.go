@@ -291,14 +291,14 @@ func TestDoctoredHistoryFails(t *testing.T) {
 func TestUnusableHistoryIsAnError(t *testing.T) {
 	f := buildFixture(newPlan())
 	intact, truncated := f.writeShards(t)[0], f.writeShards(t)[0]
-	if err := os.Truncate(filepath.Join(truncated, "entries.jsonl.gz"), 100); err != nil {
+	if err := os.Truncate(filepath.Join(truncated, "entries.bin.zst"), 100); err != nil {
 		t.Fatal(err)
 	}
 	f.Start++
 	otherRun := f.writeShards(t)[0]
 	f.statuses[0].Node = len(f.Nodes)
 	for expectedText, directories := range map[string][]string{
-		"run.json": {t.TempDir()}, "entries.jsonl.gz": {truncated}, "is also in": {intact, intact}, "separate runs": {intact, otherRun}, "node index is 8": f.writeShards(t),
+		"run.json": {t.TempDir()}, "entries.bin.zst": {truncated}, "is also in": {intact, intact}, "separate runs": {intact, otherRun}, "node index is 8": f.writeShards(t),
 	} {
 		if _, err := RunShards(directories, Options{}); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("error is %v, expected one with %q", err, expectedText)

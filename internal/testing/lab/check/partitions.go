@@ -2,7 +2,7 @@ package check
 
 import (
 	"fmt"
-	"hash/crc32"
+	"hash/maphash"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +13,7 @@ import (
 // partitions hold everything of one shard that grows with the number of transfers.
 type partitions struct {
 	partitionCount uint64
+	seed           maphash.Seed
 	// These are partitioned by findSequencePartition.
 	transactions *spill[transactionLine, *transactionLine]
 	answers      *spill[transactionAnswer, *transactionAnswer]
@@ -33,7 +34,8 @@ func newPartitions(config spillConfig, s *shard) (*partitions, error) {
 	}
 	prefix := fmt.Sprintf("shard%d-", s.Shard.Index)
 	return &partitions{
-		partitionCount: uint64(1 + inputBytes/config.partitionBytes),
+		partitionCount: uint64(min(1+inputBytes/config.partitionBytes, maxPartitionCount)),
+		seed:           maphash.MakeSeed(),
 		transactions:   newSpill[transactionLine](config, prefix+"transactions"),
 		answers:        newSpill[transactionAnswer](config, prefix+"answers"),
 		atomicParts:    newSpill[atomicPart](config, prefix+"atomic-parts"),
@@ -50,7 +52,7 @@ func (p *partitions) findSequencePartition(sequence uint64) uint64 {
 }
 
 func (p *partitions) findIDPartition(key memberID) uint64 {
-	return uint64(crc32.ChecksumIEEE([]byte(key.member+"/"+key.id))) % p.partitionCount
+	return maphash.Comparable(p.seed, key) % p.partitionCount
 }
 
 func visitStream[T any](directory string, stream record.Stream[T], visit func(*T)) error {

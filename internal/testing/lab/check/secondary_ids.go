@@ -17,7 +17,8 @@ type secondaryUse struct {
 }
 
 func (u *secondaryUse) Code(c *codec.Coder) {
-	codeStrings(c, &u.member, &u.id)
+	record.CodeText(c, &u.member)
+	record.CodeText(c, &u.id)
 	c.Bool(&u.isPaid)
 	c.Bool(&u.isDuplicate)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -18,8 +19,11 @@ import (
 )
 
 const (
-	maxConcurrentPartitions = 4
-	compressionBlockBytes   = 64 << 10
+	maxConcurrentPartitions = 8
+	// Beyond maxPartitionCount, partitions grow instead, because each write of the buffers opens all files.
+	maxPartitionCount     = 1024
+	valuesPerAllocation   = 256
+	compressionBlockBytes = 64 << 10
 )
 
 // spillLimits bound the memory for transfers and status samples. They do not affect a verdict.
@@ -33,6 +37,8 @@ type spillLimits struct {
 }
 
 var defaultSpillLimits = spillLimits{partitionBytes: 1 << 20, partitionSlots: 32, bufferBytes: 16 << 20}
+
+var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // spillConfig is shared by the spills of one check, which removes directory at its end.
 type spillConfig struct {
@@ -49,8 +55,11 @@ type spill[T any, P codec.Pointer[T]] struct {
 	buffers     map[uint64][]byte
 	bufferBytes int
 	hasFile     map[uint64]bool
-	compressor  *s2.Writer
-	writeErr    error
+
+	// writeMutex is locked after mutex, and stays locked while other goroutines fill the next buffers.
+	writeMutex sync.Mutex
+	compressor *s2.Writer
+	writeErr   error
 }
 
 func newSpill[T any, P codec.Pointer[T]](config spillConfig, name string) *spill[T, P] {
@@ -67,21 +76,28 @@ func (s *spill[T, P]) getPath(partition uint64) string {
 
 // addValue appends value to partition. After a write error, every read of a partition fails.
 func (s *spill[T, P]) addValue(partition uint64, value P) {
+	encoded := encodingBuffers.Get().(*[]byte)
+	defer encodingBuffers.Put(encoded)
+	*encoded = codec.Append((*encoded)[:0], value)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	buffer := s.buffers[partition]
-	extended := codec.Append(buffer, value)
-	s.buffers[partition] = extended
-	if s.bufferBytes += len(extended) - len(buffer); s.bufferBytes < s.maxBufferBytes {
+	s.buffers[partition] = append(s.buffers[partition], *encoded...)
+	if s.bufferBytes += len(*encoded); s.bufferBytes < s.maxBufferBytes {
+		s.mutex.Unlock()
 		return
 	}
-	for partition, buffer := range s.buffers {
-		if s.hasFile[partition] = true; s.writeErr == nil {
+	buffers := s.buffers
+	s.buffers, s.bufferBytes = make(map[uint64][]byte, len(buffers)), 0
+	for partition := range buffers {
+		s.hasFile[partition] = true
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Unlock()
+	for partition, buffer := range buffers {
+		if s.writeErr == nil {
 			s.writeErr = s.appendToFile(partition, buffer)
 		}
 	}
-	clear(s.buffers)
-	s.bufferBytes = 0
 }
 
 func (s *spill[T, P]) appendToFile(partition uint64, data []byte) error {
@@ -94,6 +110,7 @@ func (s *spill[T, P]) appendToFile(partition uint64, data []byte) error {
 }
 
 // takePartition removes partition, and returns its values in the order of their addition.
+// It must not run during addValue.
 func (s *spill[T, P]) takePartition(partition uint64) ([]*T, error) {
 	s.mutex.Lock()
 	buffer, hasFile, writeErr := s.buffers[partition], s.hasFile[partition], s.writeErr
@@ -158,7 +175,7 @@ func (s *spill[T, P]) drainPartitions(visit func(partition uint64, values []*T))
 // visitPartitions calls visit concurrently for the numbers below partitionCount, and returns the first error.
 func visitPartitions(partitionCount uint64, visit func(partition uint64) error) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentPartitions)
+	group.SetLimit(min(maxConcurrentPartitions, runtime.GOMAXPROCS(0)))
 	for partition := range partitionCount {
 		group.Go(func() error { return visit(partition) })
 	}
@@ -169,9 +186,11 @@ func visitPartitions(partitionCount uint64, visit func(partition uint64) error) 
 type listDecoder[T any, P codec.Pointer[T]] struct{ values []*T }
 
 func (d *listDecoder[T, P]) Code(c *codec.Coder) {
-	for c.HasInput() {
-		value := new(T)
-		P(value).Code(c)
-		d.values = append(d.values, value)
+	for unused := []T(nil); c.HasInput(); unused = unused[1:] {
+		if len(unused) == 0 {
+			unused = make([]T, valuesPerAllocation)
+		}
+		P(&unused[0]).Code(c)
+		d.values = append(d.values, &unused[0])
 	}
 }

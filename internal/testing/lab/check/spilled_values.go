@@ -1,15 +1,10 @@
 package check
 
 import (
-	"math"
-
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
 )
-
-// maxSpilledLength exceeds the length of any string or list in a history's line.
-const maxSpilledLength = math.MaxInt32
 
 type sentTransaction struct {
 	// lineIndex is the index in the Transactions stream.
@@ -20,10 +15,10 @@ type sentTransaction struct {
 }
 
 func (t *sentTransaction) Code(c *codec.Coder) {
-	c.Uint64(&t.lineIndex)
-	c.Uint64(&t.sequence)
-	codeStrings(c, (*string)(&t.kind))
-	codeInteger(c, &t.expiry)
+	record.CodeInteger(c, &t.lineIndex)
+	record.CodeInteger(c, &t.sequence)
+	record.CodeText(c, &t.kind)
+	record.CodeInteger(c, &t.expiry)
 	c.Bool(&t.isAtomic)
 }
 
@@ -34,7 +29,7 @@ type transactionLine struct {
 
 func (l *transactionLine) Code(c *codec.Coder) {
 	l.sentTransaction.Code(c)
-	codec.SliceFunc(c, &l.transfers, maxSpilledLength, func(transfer *record.Transfer) { codeTransfer(c, transfer) })
+	record.CodeList(c, &l.transfers, (*record.Transfer).Code)
 }
 
 // answerOrigin says which node gave an answer, and when.
@@ -46,12 +41,11 @@ type answerOrigin struct {
 }
 
 func (o *answerOrigin) Code(c *codec.Coder) {
-	c.Uint64(&o.answerIndex)
-	codeInteger(c, &o.node)
-	codeInteger(c, &o.time)
+	record.CodeInteger(c, &o.answerIndex)
+	record.CodeInteger(c, &o.node)
+	record.CodeInteger(c, &o.time)
 }
 
-// transactionAnswer is spilled without Kind and TransferCount, which repeat the transaction's.
 type transactionAnswer struct {
 	answerOrigin
 	record.Answer
@@ -59,12 +53,7 @@ type transactionAnswer struct {
 
 func (a *transactionAnswer) Code(c *codec.Coder) {
 	a.answerOrigin.Code(c)
-	c.Uint64(&a.Sequence)
-	codeStrings(c, (*string)(&a.Refusal))
-	codec.SliceFunc(c, &a.Outcomes, maxSpilledLength, func(run *record.OutcomeRun) {
-		codeOutcome(c, &run.Outcome)
-		c.Uint32(&run.RepeatCount)
-	})
+	a.Answer.Code(c)
 }
 
 // transferAnswer is a receipt, an expiry or a refusal.
@@ -75,7 +64,7 @@ type transferAnswer struct {
 
 func (a *transferAnswer) Code(c *codec.Coder) {
 	a.answerOrigin.Code(c)
-	codeOutcome(c, &a.outcome)
+	a.outcome.Code(c)
 }
 
 // sentTransfer is one signed version of an ID.
@@ -89,9 +78,9 @@ type sentTransfer struct {
 }
 
 func (t *sentTransfer) Code(c *codec.Coder) {
-	codeTransfer(c, &t.Transfer)
+	t.Transfer.Code(c)
 	t.transaction.Code(c)
-	codec.Slice(c, &t.answers, maxSpilledLength)
+	record.CodeList(c, &t.answers, (*transferAnswer).Code)
 }
 
 // includedTransfer is a transfer at the position that a ledger entry or a receipt gives.
@@ -101,20 +90,21 @@ type includedTransfer struct {
 }
 
 func (t *includedTransfer) Code(c *codec.Coder) {
-	codeTransfer(c, &t.Transfer)
-	c.Uint64(&t.at.height)
-	c.Uint32(&t.at.index)
+	t.Transfer.Code(c)
+	record.CodeInteger(c, &t.at.height)
+	record.CodeInteger(c, &t.at.index)
 }
 
 // spilledLookup is a lookup without an error. It is spilled without Sent.
 type spilledLookup record.Lookup
 
 func (l *spilledLookup) Code(c *codec.Coder) {
-	codeInteger(c, &l.Node)
-	codeInteger(c, &l.Answered)
-	codeStrings(c, &l.Member, &l.ID)
-	c.Uint64(&l.AtHeight)
-	codeOutcome(c, &l.Outcome)
+	record.CodeInteger(c, &l.Node)
+	record.CodeInteger(c, &l.Answered)
+	record.CodeText(c, &l.Member)
+	record.CodeText(c, &l.ID)
+	record.CodeInteger(c, &l.AtHeight)
+	l.Outcome.Code(c)
 }
 
 // atomicPart says whether the ID of one transfer of an all-or-nothing transaction moved money.
@@ -124,7 +114,7 @@ type atomicPart struct {
 }
 
 func (p *atomicPart) Code(c *codec.Coder) {
-	c.Uint64(&p.sequence)
+	record.CodeInteger(c, &p.sequence)
 	c.Bool(&p.isPaid)
 }
 
@@ -135,32 +125,6 @@ type indexedLeaf struct {
 }
 
 func (l *indexedLeaf) Code(c *codec.Coder) {
-	c.Uint32(&l.index)
+	record.CodeInteger(c, &l.index)
 	c.Fixed(l.hash[:])
-}
-
-func codeTransfer(c *codec.Coder, t *record.Transfer) {
-	codeStrings(c, &t.ID, &t.From.Member, &t.To.Member, &t.Memo, (*string)(&t.Details), &t.SecondaryIDs[0], &t.SecondaryIDs[1])
-	c.Uint32(&t.From.Number)
-	c.Uint32(&t.To.Number)
-	c.Uint64(&t.Amount)
-}
-
-func codeOutcome(c *codec.Coder, o *record.Outcome) {
-	codeStrings(c, (*string)(&o.Status), &o.Reason, (*string)(&o.Refusal))
-	c.Uint64(&o.Height)
-	c.Uint32(&o.Index)
-}
-
-func codeStrings(c *codec.Coder, values ...*string) {
-	for _, value := range values {
-		c.String(value, maxSpilledLength)
-	}
-}
-
-func codeInteger[T ~int | ~int64](c *codec.Coder, value *T) {
-	unsigned := uint64(*value)
-	if c.Uint64(&unsigned); c.IsDecoding() {
-		*value = T(unsigned)
-	}
 }

@@ -35,13 +35,13 @@ func newStatusSample(recorded *record.StatusSample) *statusSample {
 }
 
 func (s *statusSample) Code(c *codec.Coder) {
-	codeInteger(c, &s.node)
-	codeInteger(c, &s.sent)
-	codeInteger(c, &s.answered)
+	record.CodeInteger(c, &s.node)
+	record.CodeInteger(c, &s.sent)
+	record.CodeInteger(c, &s.answered)
 	c.Bool(&s.hasStatus)
 	c.Bool(&s.isReady)
 	c.Bool(&s.reportsQuorum)
-	codeStrings(c, (*string)(&s.state))
+	record.CodeText(c, &s.state)
 	c.Fixed(s.genesisHash[:])
 	c.Fixed(s.finalizedHash[:])
 	c.Uint64(&s.height)

@@ -36,3 +36,17 @@ func newCheckCommand() *cobra.Command {
 	addJSONFlag(flags, &isJSON)
 	return command
 }
+
+func newPrintCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "print HISTORY STREAM",
+		Short: "Print one stream of a history, such as requests, as JSON lines",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if _, err := record.ReadManifest(arguments[0]); err != nil {
+				return markUsageError(err)
+			}
+			return record.PrintStream(command.OutOrStdout(), arguments[0], arguments[1])
+		},
+	}
+}

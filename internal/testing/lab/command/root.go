@@ -23,7 +23,7 @@ func NewRootCommand() *cobra.Command {
 	root.AddCommand(
 		newRunCommand(), newBenchCommand(), newBenchAPICommand(), newLoadCommand(), newCheckCommand(), newSummarizeCommand(),
 		newSignVoteCommand(), newShowEvidenceCommand(), newNodeCommand(), newProxyCommand(), newRouterCommand(),
-		newBuildChainCommand(), newMeasureHistoryCommand())
+		newBuildChainCommand(), newMeasureHistoryCommand(), newPrintCommand())
 	return root
 }
 

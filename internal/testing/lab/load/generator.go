@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ const (
 	maxOpenLookups = 1024
 	// maxPolledIDs is the size of the sample of sent IDs that lookups draw from.
 	maxPolledIDs = 1024
+	// gcPercent trades memory for the cost of marking a slot's open transfers.
+	gcPercent = 300
 )
 
 // Config is what a Generator needs.
@@ -54,8 +57,10 @@ type Config struct {
 // Generator sends one shard's traffic.
 type Generator struct {
 	Config
-	genesisHash                           types.Hash
-	accounts                              *accountTable
+	genesisHash types.Hash
+	accounts    *accountTable
+	// signers have the keys in MemberKeys.
+	signers                               []*fastSigner
 	openRequestCount, ownNodeRequestCount atomic.Int64
 	// ownPositions has the index in Submitters of each member that has a node there.
 	ownPositions map[string]int
@@ -76,6 +81,9 @@ func NewGenerator(config Config) *Generator {
 	if !config.Profile.UsesAnyNode {
 		g.ownPositions = mapOwnSubmitters(config.Submitters)
 	}
+	for _, key := range config.MemberKeys {
+		g.signers = append(g.signers, newFastSigner(key, g.genesisHash))
+	}
 	g.senders.SetLimit(maxSenders)
 	g.lookups.SetLimit(maxOpenLookups)
 	return g
@@ -87,6 +95,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	ctx, cancel := context.WithDeadline(ctx, start.Add(duration+g.Profile.DrainTimeout.Duration))
 	defer cancel()
 	defer g.startSlowReaders(ctx)()
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
 	if g.Profile.HasProposals && g.Shard.Index == 0 {
 		g.senders.Go(func() error {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"marlowe.example/marrow/client"
@@ -25,10 +24,7 @@ func (g *Generator) sendUntilFinal(
 ) {
 	submitter := &g.Submitters[nodePosition]
 	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0], IsUnsent: isUnsent}
-	var recorder sync.WaitGroup
-	defer recorder.Wait()
-	// Recording on another goroutine delays neither this send nor the verification of a block's receipts.
-	recorder.Go(func() { g.recordTransactions(transactions) })
+	g.recordTransactions(transactions)
 	if request.IsUnsent {
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), errNotSent)
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
@@ -89,7 +85,12 @@ func (g *Generator) signTransaction(t *transaction) {
 		keyIndex = (keyIndex + 1) % len(g.MemberKeys)
 	}
 	var err error
-	if t.encoded, err = t.Sign(genesisHash, g.MemberKeys[keyIndex]); err != nil {
+	if t.hasCopy || t.kind == record.KindWrongNetwork {
+		t.encoded, err = t.Sign(genesisHash, g.MemberKeys[keyIndex])
+	} else {
+		t.encoded, err = g.signers[keyIndex].signTransaction(&t.Transaction)
+	}
+	if err != nil {
 		g.ReportProblem(fmt.Errorf("sign transaction %d: %w", t.sequence, err))
 	} else if t.kind == record.KindBadSignature {
 		t.encoded[len(t.encoded)-1-int(t.sequence)%len(t.Signature)] ^= 1
@@ -147,20 +148,26 @@ func (g *Generator) applyResult(request *record.Request, t *transaction, result 
 
 func (g *Generator) recordTransactions(transactions []*transaction) {
 	lines := make([]record.Transaction, len(transactions))
+	transfers := make([]record.Transfer, 0, len(lines))
 	for index, t := range transactions {
-		transfers := make([]record.Transfer, len(t.Transfers))
-		for transferIndex, transfer := range t.Transfers {
-			transfers[transferIndex] = record.Transfer(transfer)
+		firstIndex := len(transfers)
+		for _, transfer := range t.Transfers {
+			transfers = append(transfers, record.Transfer(transfer))
 		}
-		lines[index] = record.Transaction{Sequence: t.sequence, Kind: t.kind, Expiry: record.NewTime(t.Expiry), IsAtomic: t.IsAtomic, Transfers: transfers}
+		lines[index] = record.Transaction{
+			Sequence: t.sequence, Kind: t.kind, Expiry: record.NewTime(t.Expiry), IsAtomic: t.IsAtomic,
+			Transfers: transfers[firstIndex:],
+		}
 	}
 	record.Transactions.Append(g.Writer, lines...)
 }
 
 func (g *Generator) recordRequest(request record.Request, transactions []*transaction, results []client.Result) []record.Answer {
 	request.Answers, request.BlockHashes = make([]record.Answer, len(transactions)), map[uint64]types.Hash{}
+	firstRuns := make([]record.OutcomeRun, len(transactions))
 	for index, t := range transactions {
 		answer, result := &request.Answers[index], &results[index]
+		answer.Outcomes = firstRuns[index : index : index+1]
 		answer.Sequence, answer.Kind, answer.TransferCount = t.sequence, t.kind, len(t.Transfers)
 		if refusal := cmp.Or(result.Error, result.Refusal); refusal != nil {
 			answer.Refusal = refusal.Code

@@ -31,6 +31,8 @@ type transaction struct {
 	isFinished bool
 	// hasWrongFormat is set once the network has left the format of encoded.
 	hasWrongFormat bool
+	// hasCopy is set if another transaction must get the same signature.
+	hasCopy bool
 	// isApplied is shared by the transactions with the same IDs, which move money once.
 	isApplied *atomic.Bool
 }
@@ -130,31 +132,37 @@ func (w *workload) drawTransfer(from types.Account) types.Transfer {
 	return types.Transfer{ID: w.ids.drawID(), From: from, To: to, Amount: 1 + w.random.Uint64N(maxPaymentAmount)}
 }
 
-func (w *workload) newTransaction(kind record.Kind, transfers ...types.Transfer) *transaction {
-	return &transaction{
-		Transaction: types.Transaction{Member: transfers[0].From.Member, Expiry: w.expiry, Transfers: transfers},
-		kind:        kind, isApplied: new(atomic.Bool),
-	}
+// singleTransaction is one allocation for a transaction with one transfer.
+type singleTransaction struct {
+	transaction
+	transfers [1]types.Transfer
+	isApplied atomic.Bool
+}
+
+func (w *workload) newTransaction(kind record.Kind, first types.Transfer) *transaction {
+	single := &singleTransaction{transfers: [1]types.Transfer{first}}
+	t := &single.transaction
+	t.Member, t.Expiry, t.Transfers = first.From.Member, w.expiry, single.transfers[:]
+	t.kind, t.isApplied = kind, &single.isApplied
+	return t
 }
 
 // drawTransaction draws a sender, and for further transfers other accounts of its member.
 func (w *workload) drawTransaction(kind record.Kind, transferCount int) *transaction {
-	transfers := make([]types.Transfer, transferCount)
-	for index := range transfers {
+	t := w.newTransaction(kind, w.drawTransfer(w.accounts.getAccount(w.drawAccountIndex())))
+	for t.Transfers = slices.Grow(t.Transfers, transferCount-1); len(t.Transfers) < transferCount; {
 		from := w.accounts.getAccount(w.drawAccountIndex())
-		if index > 0 {
-			from.Member = transfers[0].From.Member
-		}
-		transfers[index] = w.drawTransfer(from)
+		from.Member = t.Member
+		t.Transfers = append(t.Transfers, w.drawTransfer(from))
 	}
-	return w.newTransaction(kind, transfers...)
+	return t
 }
 
 func (w *workload) drawDuplicates(payment *transaction) []*transaction {
 	duplicate := *payment
 	switch w.random.IntN(3) {
 	case 0:
-		duplicate.kind = record.KindDuplicate
+		duplicate.kind, duplicate.hasCopy, payment.hasCopy = record.KindDuplicate, true, true
 	case 1:
 		duplicate.kind, duplicate.Expiry = record.KindResigned, payment.Expiry.Add(time.Second)
 	default:

@@ -211,7 +211,7 @@ func (o *Observer) readBlock(ctx context.Context, c *client.Client, height uint6
 	if err := raw.CheckBody(); err != nil {
 		return nil, err
 	}
-	block := &blockWithEntries{Block: summary}
+	block := &blockWithEntries{summary, make([]record.Entry, 0, int(raw.Header.OutcomeCount)/o.Shard.Count)}
 	for entry := range raw.Entries() {
 		if entry.Kind != types.EntryTransfer || o.Shard.CoversAccount(entry.From) || o.Shard.CoversAccount(entry.To) {
 			transfer := record.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: entry.Amount, Memo: entry.Memo}

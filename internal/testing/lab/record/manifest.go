@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the format version of a history, and covers all its files.
-const Version = 1
+const Version = 2
 
 // The files of a history that are not streams.
 const (

@@ -2,10 +2,12 @@ package record
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -56,4 +58,49 @@ func TestStreamRoundTripsAndDetectsTruncation(t *testing.T) {
 	if _, err := Faults.ReadAll(directory); err == nil {
 		t.Error("a truncated stream was read without an error")
 	}
+}
+
+func requireRoundTrip[T any](t *testing.T, stream Stream[T], expected ...T) {
+	t.Helper()
+	directory := t.TempDir()
+	writer, err := NewWriter(directory)
+	stream.Append(writer, expected[:1]...)
+	stream.Append(writer, expected[1:]...)
+	if err := errors.Join(err, writer.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := stream.ReadAll(directory); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("%s are %+v with error %v, expected %+v", stream, actual, err, expected)
+	}
+	var lines strings.Builder
+	if err := PrintStream(&lines, directory, string(stream)); err != nil || strings.Count(lines.String(), "\n") != len(expected) {
+		t.Errorf("%s print as %q with error %v, expected %d lines", stream, lines.String(), err, len(expected))
+	}
+	if err := os.Truncate(filepath.Join(directory, stream.getFileName()), 40); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := stream.ReadAll(directory); err == nil {
+		t.Errorf("the truncated stream %s was read without an error", stream)
+	}
+}
+
+func TestBinaryStreamsKeepEveryField(t *testing.T) {
+	const id = "0b0e6c1e-7a53-4c7f-9d0a-3f6f2f0c8b11"
+	transfers := []Transfer{{
+		ID: id, From: types.Account{Member: "a", Number: math.MaxUint32}, To: types.Account{Member: "b", Number: 128},
+		Amount: math.MaxUint64, Memo: strings.Repeat("m", 300), Details: "\x00\xff", SecondaryIDs: types.SecondaryIDs{"x", id},
+	}}
+	for _, other := range []string{"", strings.ToUpper(id), strings.ReplaceAll(id, "-", "0"), id[:31], id[:32], "g" + id[1:]} {
+		transfers = append(transfers, Transfer{ID: other})
+	}
+	requireRoundTrip(t, Transactions, Transaction{1 << 40, KindExpired, -1, true, transfers}, Transaction{})
+	requireRoundTrip(t, Entries, Entry{7, 8, types.EntryReward, transfers[0]}, Entry{})
+	runs := []OutcomeRun{
+		{Outcome{Status: types.StatusSettled, Height: 5, Index: 6}, 7}, {Outcome: Outcome{Refusal: "pruned"}},
+		{Outcome: Outcome{Status: types.StatusRejected, Reason: "insufficient_funds"}},
+	}
+	requireRoundTrip(t, Requests, Request{}, Request{
+		Exchange{1, 2, 3, "failed", "overloaded"}, 4, 5, 6, true, map[uint64]types.Hash{5: {1}, 6: {2}},
+		[]Answer{{1, KindConflict, 2, "id_conflict", runs}, {}},
+	})
 }

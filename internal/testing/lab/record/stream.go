@@ -1,6 +1,6 @@
 // Package record defines the history that marrow-lab writes and its checker
-// reads: a directory with run.json, genesis.json and one gzipped file of JSON
-// lines per Stream. Everywhere, a "node" is an index in Manifest.Nodes, and
+// reads: a directory with run.json, genesis.json and one compressed file
+// per Stream. Everywhere, a "node" is an index in Manifest.Nodes, and
 // amounts that are numbers are minor units.
 package record
 
@@ -8,9 +8,11 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -18,18 +20,41 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 	fastjson "github.com/segmentio/encoding/json"
+
+	"marlowe.example/marrow/internal/base/codec"
 )
 
 const (
 	maxLineBytes    = 256 << 20
 	fileBufferBytes = 256 << 10
+	// A larger window finds few further matches among random IDs and accounts.
+	compressionWindowBytes = 128 << 10
+	chunkHeaderBytes       = 4
+
+	jsonSuffix, binarySuffix = ".jsonl.gz", ".bin.zst"
 )
 
-// Stream names a file whose lines are values of T. A missing file is empty.
+// Stream names a file with values of T: gzipped JSON lines or, for a binaryValue, Zstandard-compressed
+// chunks that each follow their 32-bit size. A missing file is empty.
 type Stream[T any] string
 
-func (s Stream[T]) getFileName() string { return string(s) + ".jsonl.gz" }
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s Stream[T]) isBinary() bool {
+	_, isBinary := any((*T)(nil)).(binaryValue)
+	return isBinary
+}
+
+func (s Stream[T]) getName() string { return string(s) }
+
+func (s Stream[T]) getFileName() string {
+	if s.isBinary() {
+		return string(s) + binarySuffix
+	}
+	return string(s) + jsonSuffix
+}
 
 // Read yields the stream's values in directory. An error is the last element.
 func (s Stream[T]) Read(directory string) iter.Seq2[*T, error] {
@@ -47,7 +72,42 @@ func (s Stream[T]) scanFile(path string, yield func(*T, error) bool) error {
 		return err
 	}
 	defer file.Close()
-	reader, err := gzip.NewReader(bufio.NewReaderSize(file, fileBufferBytes))
+	if s.isBinary() {
+		return scanChunks(bufio.NewReaderSize(file, fileBufferBytes), yield)
+	}
+	return scanLines(bufio.NewReaderSize(file, fileBufferBytes), yield)
+}
+
+func scanChunks[T any](compressed io.Reader, yield func(*T, error) bool) error {
+	reader, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(2))
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var buffer bytes.Buffer
+	for chunkIndex := 0; ; chunkIndex++ {
+		var header [chunkHeaderBytes]byte
+		if _, err := io.ReadFull(reader, header[:]); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		buffer.Reset()
+		var values chunk[T]
+		_, err := io.CopyN(&buffer, reader, int64(binary.BigEndian.Uint32(header[:])))
+		if err := cmp.Or(err, codec.Decode(buffer.Bytes(), &values)); err != nil {
+			return fmt.Errorf("chunk %d: %w", chunkIndex, err)
+		}
+		for index := range values {
+			if !yield(&values[index], nil) {
+				return nil
+			}
+		}
+	}
+}
+
+func scanLines[T any](compressed io.Reader, yield func(*T, error) bool) error {
+	reader, err := gzip.NewReader(compressed)
 	if err != nil {
 		return err
 	}
@@ -89,20 +149,53 @@ func SumTransferStreamBytes(directory string) (totalBytes int64, err error) {
 	return totalBytes, nil
 }
 
-// Append writes values as consecutive lines. Writer.Close reports any error.
+// Append writes values consecutively. Writer.Close reports any error.
 func (s Stream[T]) Append(w *Writer, values ...T) {
-	var lines bytes.Buffer
+	buffer := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(buffer)
 	var err error
-	encoder := json.NewEncoder(&lines)
-	for index := range values {
-		err = cmp.Or(err, encoder.Encode(&values[index]))
+	if s.isBinary() {
+		*buffer = codec.Append(append((*buffer)[:0], make([]byte, chunkHeaderBytes)...), (*chunk[T])(&values))
+		binary.BigEndian.PutUint32(*buffer, uint32(len(*buffer)-chunkHeaderBytes))
+	} else {
+		lines := bytes.NewBuffer((*buffer)[:0])
+		encoder := json.NewEncoder(lines)
+		for index := range values {
+			err = cmp.Or(err, encoder.Encode(&values[index]))
+		}
+		*buffer = lines.Bytes()
 	}
-	output := w.openFile(s.getFileName())
+	output := w.openFile(s)
 	output.mutex.Lock()
 	defer output.mutex.Unlock()
 	if output.err = cmp.Or(output.err, err); output.err == nil {
-		_, output.err = output.compressor.Write(lines.Bytes())
+		_, output.err = output.compressor.Write(*buffer)
 	}
+}
+
+func (s Stream[T]) printLines(output io.Writer, directory string) error {
+	buffer := bufio.NewWriterSize(output, fileBufferBytes)
+	encoder := json.NewEncoder(buffer)
+	for value, err := range s.Read(directory) {
+		if err == nil {
+			err = encoder.Encode(value)
+		}
+		if err != nil {
+			return errors.Join(buffer.Flush(), err)
+		}
+	}
+	return buffer.Flush()
+}
+
+// PrintStream writes the values of the stream called name in directory as JSON lines.
+func PrintStream(output io.Writer, directory, name string) error {
+	var names []string
+	for _, stream := range streams {
+		if names = append(names, stream.getName()); stream.getName() == name {
+			return stream.printLines(output, directory)
+		}
+	}
+	return fmt.Errorf("stream is %q, expected one of %v", name, names)
 }
 
 // Writer writes the streams of one history. It is safe for concurrent use.
@@ -116,12 +209,17 @@ type streamFile struct {
 	mutex      sync.Mutex
 	file       *os.File
 	buffer     *bufio.Writer
-	compressor *gzip.Writer
+	compressor io.WriteCloser
 	err        error
 }
 
 // namedStream is a Stream of any type.
-type namedStream interface{ getFileName() string }
+type namedStream interface {
+	getName() string
+	getFileName() string
+	isBinary() bool
+	printLines(output io.Writer, directory string) error
+}
 
 // streams lists every stream.
 var streams = []namedStream{
@@ -133,7 +231,7 @@ var streams = []namedStream{
 // connections to nodes that do not answer may hold every free file descriptor.
 func (w *Writer) OpenStreams() {
 	for _, stream := range streams {
-		w.openFile(stream.getFileName())
+		w.openFile(stream)
 	}
 }
 
@@ -147,18 +245,26 @@ func NewWriter(directory string) (*Writer, error) {
 	return &Writer{directory: directory, files: map[string]*streamFile{}}, os.MkdirAll(directory, 0o755)
 }
 
-func (w *Writer) openFile(name string) *streamFile {
+func (w *Writer) openFile(stream namedStream) *streamFile {
+	name := stream.getName()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.files[name] == nil {
 		output := new(streamFile)
-		if output.file, output.err = os.Create(filepath.Join(w.directory, name)); output.err == nil {
+		if output.file, output.err = os.Create(filepath.Join(w.directory, stream.getFileName())); output.err == nil {
 			output.buffer = bufio.NewWriterSize(output.file, fileBufferBytes)
-			output.compressor, output.err = gzip.NewWriterLevel(output.buffer, gzip.BestSpeed)
+			output.compressor, output.err = newCompressor(output.buffer, stream)
 		}
 		w.files[name] = output
 	}
 	return w.files[name]
+}
+
+func newCompressor(output io.Writer, stream namedStream) (io.WriteCloser, error) {
+	if !stream.isBinary() {
+		return gzip.NewWriterLevel(output, gzip.BestSpeed)
+	}
+	return zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes))
 }
 
 // Close flushes all streams, after the last Append has returned.
