@@ -35,7 +35,7 @@ const (
 	// maxPolledIDs is the size of the sample of sent IDs that lookups draw from.
 	maxPolledIDs = 1024
 	// gcPercent trades memory for the cost of marking a slot's open transfers.
-	gcPercent = 300
+	gcPercent = 150
 )
 
 // Config is what a Generator needs.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"marlowe.example/marrow/client"
@@ -24,7 +25,10 @@ func (g *Generator) sendUntilFinal(
 ) {
 	submitter := &g.Submitters[nodePosition]
 	request := record.Request{Scheduled: scheduled, FirstNode: submitter.nodes[0], IsUnsent: isUnsent}
-	g.recordTransactions(transactions)
+	var recorder sync.WaitGroup
+	defer recorder.Wait()
+	// On another goroutine, a slow disk does not delay this send.
+	recorder.Go(func() { g.recordTransactions(transactions) })
 	if request.IsUnsent {
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), errNotSent)
 		g.recordRequest(request, transactions, make([]client.Result, len(transactions)))
