@@ -1,4 +1,4 @@
-# Prometheus alert rules. Each runbook annotation names a section of docs/runbook.md.
+# Prometheus alert rules. Each runbook annotation names a section that docs/runbook.md has or links to.
 groups:
   - name: marrow
     interval: 15s

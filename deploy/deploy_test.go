@@ -41,8 +41,8 @@ func TestNodeServesEverySeriesOfTheAlertRules(t *testing.T) {
 func TestRunbookHasEverySectionOfTheAlertRules(t *testing.T) {
 	runbook := string(testnet.Must(os.ReadFile("../docs/runbook.md")))
 	for _, section := range findInRules(t, `runbook: (.+)`) {
-		if !strings.Contains(runbook, "\n## "+section+"\n") {
-			t.Errorf("docs/runbook.md has no section %q", section)
+		if !strings.Contains(runbook, "\n## "+section+"\n") && !strings.Contains(runbook, "["+section+"](") {
+			t.Errorf("docs/runbook.md neither has nor links to a section %q", section)
 		}
 	}
 }

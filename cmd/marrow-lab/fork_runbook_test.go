@@ -35,7 +35,7 @@ const (
 )
 
 func readForkRunbook(t *testing.T) (blocks []string) {
-	_, section, _ := strings.Cut(string(testnet.Must(os.ReadFile("../../docs/runbook.md"))), "\n## A fork\n")
+	_, section, _ := strings.Cut(string(testnet.Must(os.ReadFile("../../docs/fork-recovery.md"))), "\n## A fork\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
 		blocks = append(blocks, strings.TrimSpace(match[1]))

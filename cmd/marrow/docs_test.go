@@ -79,9 +79,12 @@ func TestGettingStartedAndPaymentsPages(t *testing.T) {
 	blocks := w.readShellBlocks("getting-started.md", basePort)
 	w.requireEqual("the devnet command", blocks[devnetBlock], "marrow devnet\n")
 	w.startDevnet(program, basePort)
-	w.requireSubstrings(w.runScript(append(blocks[firstClientBlock:], w.readShellBlocks("payments.md", basePort)...)...),
+	for _, page := range []string{"payments.md", "payment-files.md", "statements.md"} {
+		blocks = append(blocks, w.readShellBlocks(page, basePort)...)
+	}
+	w.requireSubstrings(w.runScript(blocks[firstClientBlock:]...),
 		`Valid receipt for ID "invoice-1"`, "2,2027-01-ann,member0/0,member1/4,1250.00,January,settled",
-		"Closing balance of member2/7: 100001230.50", "swap-2  settled", "open_accounts by member0", `Valid receipt for ID "wire-77"`)
+		"Closing balance of member2/7: 100000980.50", "swap-2  settled", "open_accounts by member0", `Valid receipt for ID "wire-77"`)
 }
 
 func TestLaunchPage(t *testing.T) {

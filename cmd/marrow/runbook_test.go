@@ -11,12 +11,14 @@ import (
 // runbookPreamble replaces the commands that need root, and avoids a copy of the program per node.
 const runbookPreamble = `chown() { :; }; install() { ln -f "$@"; }`
 
-// readRunbookBlocks returns the shell blocks of the runbook's section with heading.
+// readRunbookBlocks returns the shell blocks of the section with heading, in the runbook or a page that it links to.
 func (w *workspace) readRunbookBlocks(heading string) (blocks []string) {
 	w.Helper()
-	data, err := os.ReadFile(filepath.Join(repositoryDirectory, "docs", "runbook.md"))
-	w.requireNoError(err)
-	_, section, exists := strings.Cut(string(data), "\n## "+heading+"\n")
+	var text string
+	for _, page := range []string{"runbook", "backup", "failover", "governance", "keys", "upgrades"} {
+		text += "\n## " + readRepositoryFile("docs/"+page+".md")
+	}
+	_, section, exists := strings.Cut(text, "\n## "+heading+"\n")
 	w.requireEqual("existence of the section "+heading, exists, true)
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, match := range shellBlockPattern.FindAllStringSubmatch(section, -1) {
