@@ -92,6 +92,8 @@ type Rules struct {
 	// IncarnationBurst and IncarnationIntervalBlocks are a token bucket on one validator's registrations.
 	HasIncarnations                                                       bool
 	IncarnationRequestBlocks, IncarnationBurst, IncarnationIntervalBlocks uint64
+	// SharedIncarnationIntervalBlocks is the lowest distance of two blocks with registrations that have no token.
+	SharedIncarnationIntervalBlocks uint64
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -277,6 +279,7 @@ func buildProtocolRules() []Rules {
 	version5.IncarnationRequestBlocks = 32
 	version5.IncarnationBurst = 32
 	version5.IncarnationIntervalBlocks = 1800
+	version5.SharedIncarnationIntervalBlocks = 16
 	version5.OperationKinds = append([]OperationKind{OperationRegisterIncarnation}, version5.OperationKinds...)
 
 	return []Rules{version1, version2, version3, version4, version5}

@@ -161,6 +161,8 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 		usage.signatureCount == int(parameters.MaxBlockSignatures),
 		len(e.results.Outcomes)+raw.ItemCount > int(parameters.MaxBlockTransfers):
 		return ErrBlockFull
+	case isExempt && e.state.registry.exceedsRegistrationRate(decodeOperation(raw)):
+		return ErrOperationLimit
 	case isExempt:
 	case CountsAsOperation(raw) && !hasQuota(usage.operations, member.Name, rules.MaxOperationsPerBlock, rules.MaxMemberOperationsPerBlock),
 		isRegistration(raw) && !hasQuota(usage.registrations, member.Name, rules.MaxRegistrationsPerBlock, rules.MaxMemberRegistrationsPerBlock):

@@ -21,7 +21,7 @@ type IncarnationEntry struct {
 
 // codeIncarnations is the layout of what Rules.HasIncarnations adds to the registry section.
 func (r *registryRecord) codeIncarnations(c *codec.Coder) {
-	c.Uint64(&r.Parameters.MassRestartPercent)
+	codeIntegers(c, &r.Parameters.MassRestartPercent, &r.sharedRegistrationHeight)
 	for index := range r.Validators {
 		entry := &r.Validators[index].Incarnation
 		entry.Code(c)
@@ -48,7 +48,7 @@ func (r *Registry) SumPersistentStake() (stake uint64) {
 	return stake
 }
 
-// CanRegisterIncarnation reports whether a block at Height may include operation. A registration expires
+// CanRegisterIncarnation reports whether operation is valid at Height, apart from the rate limit. It expires
 // by height and not by time, because it must work after any halt, and with a wrong clock.
 func (r *Registry) CanRegisterIncarnation(operation *types.Operation) bool {
 	validator, rules := r.FindValidator(operation.Node), r.NextVersion().Rules()
@@ -58,8 +58,26 @@ func (r *Registry) CanRegisterIncarnation(operation *types.Operation) bool {
 	entry := &validator.Incarnation
 	hasSeenEntry := entry.Height <= operation.Height
 	isRecent := operation.Height <= r.Height && r.Height-operation.Height <= rules.IncarnationRequestBlocks
-	hasToken := entry.limitHeight <= r.Height+(rules.IncarnationBurst-1)*rules.IncarnationIntervalBlocks
-	return hasSeenEntry && isRecent && hasToken && operation.Incarnation != entry.Incarnation
+	return hasSeenEntry && isRecent && operation.Incarnation != entry.Incarnation
+}
+
+func (e *IncarnationEntry) hasToken(height uint64, rules *types.Rules) bool {
+	return e.limitHeight <= height+(rules.IncarnationBurst-1)*rules.IncarnationIntervalBlocks
+}
+
+// GetRegistrationHeight returns a height from which the rate limit admits a registration of validator. Validators
+// without a token share one block per Rules.SharedIncarnationIntervalBlocks, which bounds the eras that they end.
+func (r *Registry) GetRegistrationHeight(validator types.NodeID) uint64 {
+	rules := r.NextVersion().Rules()
+	if r.Validators[validator].Incarnation.hasToken(r.Height, rules) {
+		return 0
+	}
+	return r.sharedRegistrationHeight + rules.SharedIncarnationIntervalBlocks
+}
+
+// exceedsRegistrationRate takes a registration that is otherwise valid in the block at Height.
+func (r *Registry) exceedsRegistrationRate(operation *types.Operation) bool {
+	return r.Height != r.sharedRegistrationHeight && r.Height < r.GetRegistrationHeight(operation.Node)
 }
 
 // registerIncarnation ends the era if the process that may approve in it changes.
@@ -67,8 +85,12 @@ func (e *Execution) registerIncarnation(operation *types.Operation) types.Outcom
 	registry := e.state.registry
 	registry.editValidator(operation.Node, func(v *Validator) {
 		e.endsEra = e.endsEra || (v.Incarnation.ID != operation.Incarnation.ID && registry.Set.Find(v.Index) != nil)
-		limitHeight := max(v.Incarnation.limitHeight, registry.Height) + e.rules.IncarnationIntervalBlocks
-		v.Incarnation = IncarnationEntry{Incarnation: operation.Incarnation, Height: registry.Height, limitHeight: limitHeight}
+		entry := &v.Incarnation
+		if entry.Incarnation, entry.Height = operation.Incarnation, registry.Height; entry.hasToken(entry.Height, e.rules) {
+			entry.limitHeight = max(entry.limitHeight, entry.Height) + e.rules.IncarnationIntervalBlocks
+		} else {
+			registry.sharedRegistrationHeight = entry.Height
+		}
 	})
 	return types.OutcomeSettled
 }

@@ -66,17 +66,31 @@ func TestRequestEndsWithAChangeOfTheEntryOrAfterItsBlocks(t *testing.T) {
 	f.assertInvalid(ledger.ErrUnauthorizedKey, late)
 }
 
-func TestRegistrationsOfOneValidatorAreRateLimited(t *testing.T) {
+func TestValidatorsWithoutTokensShareOneBlockPerInterval(t *testing.T) {
 	f := newFixture(t, testnet.Config{})
-	for number := range byte(rules.IncarnationBurst) {
-		f.registerIncarnation(0, newIncarnation(number))
+	sign := func(validator types.NodeID, number byte) []byte {
+		return f.signIncarnation(validator, newIncarnation(number), f.Tip.Header.Height)
 	}
-	f.registerIncarnation(1, newIncarnation(0))
-	f.advanceTo(rules.IncarnationIntervalBlocks - 1)
-	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signIncarnation(0, newIncarnation(100), f.Tip.Header.Height))
-	f.AppendBlock()
+	for number := range byte(rules.IncarnationBurst) {
+		f.assertOutcomes(slices.Concat(sign(0, number), sign(1, number)), settled, settled)
+	}
 	f.registerIncarnation(0, newIncarnation(100))
-	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signIncarnation(0, newIncarnation(101), f.Tip.Header.Height))
+	sharedHeight := f.Tip.Header.Height
+	f.registerIncarnation(2, newIncarnation(0))
+	for f.Tip.Header.Height+1 < sharedHeight+rules.SharedIncarnationIntervalBlocks {
+		f.assertInvalid(ledger.ErrOperationLimit, sign(0, 101))
+		f.assertInvalid(ledger.ErrOperationLimit, sign(1, 101))
+		f.AppendBlock()
+	}
+	f.assertOutcomes(slices.Concat(sign(0, 101), sign(1, 101)), settled, settled)
+
+	// Those registrations have not postponed the next token.
+	f.advanceTo(rules.IncarnationIntervalBlocks - 2)
+	f.registerIncarnation(1, newIncarnation(102))
+	f.assertInvalid(ledger.ErrOperationLimit, sign(0, 102))
+	f.AppendBlock()
+	f.registerIncarnation(0, newIncarnation(102))
+	f.assertInvalid(ledger.ErrOperationLimit, sign(0, 103))
 }
 
 func TestOneBlockRegistersMoreValidatorsThanItsLimitOfOperations(t *testing.T) {

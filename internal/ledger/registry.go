@@ -208,6 +208,8 @@ type Registry struct {
 	proposalCount uint64
 	// upgradeVersion is the latest version that signals have selected, or 0.
 	upgradeVersion types.ProtocolVersion
+	// sharedRegistrationHeight is the last block with a registration of an incarnation that had no token, or 0.
+	sharedRegistrationHeight uint64
 	// spending changes without a new Revision.
 	spending spendingTable
 	// balanceCount is the number of balance indexes reserved for accounts.

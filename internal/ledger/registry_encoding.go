@@ -138,7 +138,7 @@ func decodeRegistry(s *state) (*Registry, error) {
 	registry.Turnover = registry.Set.Era() * types.FullTurnover
 	registry.Parameters, registry.upgradeVersion = record.Parameters, record.upgradeVersion
 	registry.Proposals, registry.proposalCount = record.Proposals, record.proposalCount
-	registry.ArchiveState = record.ArchiveState
+	registry.ArchiveState, registry.sharedRegistrationHeight = record.ArchiveState, record.sharedRegistrationHeight
 	err := codec.Decode(s.participationSection.data, (*participationRecord)(registry))
 	registry.finishEdit()
 	return registry, cmp.Or(registry.Version.CheckSupport(), err)

@@ -57,7 +57,7 @@ func (s *Server) isSyncStalled(status *apitypes.ReplicaStatus) bool {
 }
 
 // isRecovering excludes a candidate that follows finality. Only its signatures wait for its registration,
-// which can take long if its key has used up its registrations.
+// which can take 16 blocks if its key has used up its tokens.
 func (s *Server) isRecovering(status *apitypes.ReplicaStatus) bool {
 	if status.State != apitypes.StateRecovering {
 		return false

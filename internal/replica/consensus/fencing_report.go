@@ -78,8 +78,8 @@ func (e *Engine) describeCandidacy() string {
 		return fmt.Sprintf("this process is a candidate, and another instance of its key keeps replacing it; "+
 			"it requests its registration again at height %d", e.incarnation.requestHeight)
 	}
-	if e.incarnation.request == nil {
-		return "this process is a candidate, and its key has used up its registrations for now"
+	if height := e.tip.GetRegistrationHeight(e.Peers.SelfPeer().Node); height > e.tip.Height+1 {
+		return fmt.Sprintf("this process is a candidate, and its key has registered so often that it waits for block %d", height)
 	}
 	if e.incarnation.isOmitted() {
 		return "this process is a candidate, and leaders omit its registration; another instance of its key may be running"

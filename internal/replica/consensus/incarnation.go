@@ -33,7 +33,7 @@ type incarnation struct {
 	request            *types.Operation
 	firstRequestHeight uint64
 	// displacedCount counts how often an instance that this one cannot reach has replaced it. The next request
-	// waits until requestHeight, so that the two do not use up their registrations.
+	// waits until requestHeight, so that the two do not end an era in every block.
 	registeredID                  types.IncarnationID
 	displacedCount, requestHeight uint64
 	// requestedIDs has the last incarnations that this process has requested. Their registration is no displacement.
@@ -267,7 +267,7 @@ func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64
 
 // recordDisplacement delays the next request of an incarnation that has lost its registration to another.
 func (i *incarnation) recordDisplacement(mustYield bool) {
-	const maxDisplacedCount = 5
+	const maxDisplacedCount = 2
 	switch own := i.signerState.ID; {
 	case i.IsRegistered():
 		i.registeredID = own
@@ -331,7 +331,8 @@ func (i *incarnation) broadcastNotice() {
 
 // isOmitted reports whether leaders keep omitting the registration of a candidate.
 func (i *incarnation) isOmitted() bool {
-	isOverdue := i.request != nil && i.tip.Height >= i.firstRequestHeight+i.ctx.Tuning().Fencing.OmittedBlockCount
+	isOverdue := i.request != nil && i.tip.Height >=
+		max(i.firstRequestHeight, i.tip.GetRegistrationHeight(i.request.Node))+i.ctx.Tuning().Fencing.OmittedBlockCount
 	return !i.IsRegistered() && (isOverdue || i.tip.Height < i.requestHeight)
 }
 

@@ -307,3 +307,27 @@ func TestStandbyDoesNotReplaceAWorkingPrimary(t *testing.T) {
 		}
 	}
 }
+
+// The primary's reboots use up the key's tokens, and then the block that validators without tokens share.
+func TestStandbyTakesOverFromAKeyWithoutTokens(t *testing.T) {
+	// The second takeover is later than catchUpDeadline, and the test checks its height instead.
+	s := startScript(t, Config{Exempt: []Property{PropertyConvergence}})
+	primary, rules := s.Hosts[0], s.Registry().Rules()
+	for s.Registry().GetRegistrationHeight(0) == 0 {
+		rebootHosts(s.Hosts[:1])
+		s.WaitForRole(peers.RoleActive, primary)
+	}
+	standby := s.startStandbys(0)[0]
+	primary.CutPower()
+	s.requireActiveWithin(takeoverDeadline, []*Host{standby})
+
+	sharedHeight := s.Registry().Validators[0].Incarnation.Height + rules.SharedIncarnationIntervalBlocks
+	standby.CutPower()
+	primary.Start()
+	s.WaitForBlocks(2, primary)
+	s.requireWaitingReason(primary, fmt.Sprint("waits for block ", sharedHeight))
+	s.WaitForRole(peers.RoleActive, primary)
+	if height := s.Registry().Validators[0].Incarnation.Height; height != sharedHeight {
+		t.Errorf("the second takeover is at height %d, expected %d", height, sharedHeight)
+	}
+}
