@@ -21,8 +21,8 @@ import (
 const (
 	// MaxMembers bounds a network's members, the cooperative included.
 	MaxMembers = 4096
-	// MaxBlockBytesLimit bounds Genesis.MaxBlockBytes.
-	MaxBlockBytesLimit = 128 << 20
+	// MaxBlockBytesLimit is the highest Rules.MaxBlockBytes.
+	MaxBlockBytesLimit = 240 << 20
 	// MaxItemsPerBlock bounds Genesis.MaxBlockTransfers.
 	MaxItemsPerBlock = 1 << 21
 	// MaxGenesisAccounts bounds the accounts of all founding members together.
@@ -104,7 +104,8 @@ func (g *Genesis) validateParameters() error {
 		checkRange("slot_milliseconds", g.SlotMilliseconds, 10, 60_000),
 		checkRange("decimals", g.Decimals, 0, MaxDecimals),
 		checkRange("max_opened_accounts", g.MaxOpenedAccounts, 1, maxOpenedAccountsLimit),
-		new(g.Parameters()).Validate(),
+		cmp.Or(new(g.Parameters()).Validate(),
+			checkRange("max_block_bytes", uint64(g.MaxBlockBytes), 0, g.ProtocolVersion().Rules().MaxBlockBytes)),
 		g.validatePeriods(),
 		checkRange("member count", len(g.Members), 0, MaxMembers-1),
 		checkRange("validator count", len(g.Validators), 1, MaxValidators))

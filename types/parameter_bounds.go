@@ -22,8 +22,9 @@ type ParameterBounds struct {
 // ParameterRanges are the lowest and the highest value of each parameter.
 type ParameterRanges struct{ Lowest, Highest Parameters }
 
-// ComputeRanges returns the ranges for a network. They always include the values of genesis.
-func (b *ParameterBounds) ComputeRanges(genesis *Genesis, treasuryBalance uint64) ParameterRanges {
+// ComputeRanges returns the ranges for a network, and needs ParameterBounds. They include the values of genesis.
+func (r *Rules) ComputeRanges(genesis *Genesis, treasuryBalance uint64) ParameterRanges {
+	b := r.ParameterBounds
 	initial, maxPeriodBlocks := genesis.Parameters(), genesis.CountSlots(b.MaxPeriod)
 	coveredReward := treasuryBalance / genesis.CountSlots(b.MinRewardCoverage)
 	return ParameterRanges{
@@ -37,7 +38,7 @@ func (b *ParameterBounds) ComputeRanges(genesis *Genesis, treasuryBalance uint64
 		},
 		Highest: Parameters{
 			UnbondingBlocks:      max(initial.UnbondingBlocks, maxPeriodBlocks),
-			MaxBlockBytes:        math.MaxUint64,
+			MaxBlockBytes:        r.MaxBlockBytes,
 			MaxBlockSignatures:   math.MaxUint64,
 			MaxBlockTransfers:    math.MaxUint64,
 			MinDeposit:           math.MaxUint64,

@@ -94,6 +94,10 @@ type Rules struct {
 	IncarnationRequestBlocks, IncarnationBurst, IncarnationIntervalBlocks uint64
 	// SharedIncarnationIntervalBlocks is the lowest distance of two blocks with registrations that have no token.
 	SharedIncarnationIntervalBlocks uint64
+	// MaxBlockBytes bounds the parameter max_block_bytes.
+	MaxBlockBytes uint64
+	// HasGrowingWindows lets a busy disseminator have more unordered batches, which earlier releases refuse.
+	HasGrowingWindows bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -199,6 +203,7 @@ func buildProtocolRules() []Rules {
 		MaxObserverRegistrations:       64,
 		MaxObserversPerMember:          8,
 		MaxPartialWithdrawals:          16,
+		MaxBlockBytes:                  128 << 20,
 	}
 
 	version2 := version1
@@ -267,6 +272,8 @@ func buildProtocolRules() []Rules {
 	version5.Version = 5
 	version5.ManifestVersion = 5
 	version5.ImpliedVersion = 5
+	version5.MaxBlockBytes = MaxBlockBytesLimit
+	version5.HasGrowingWindows = true
 	version5.HasItemKinds = true
 	version5.MinClientVersion = 5
 	version5.ChecksForgottenIDs = false

@@ -7,13 +7,15 @@ import (
 )
 
 func (e *Execution) computeParameterRanges() types.ParameterRanges {
-	return e.rules.ParameterBounds.ComputeRanges(e.ledger.genesis, e.getBalance(treasuryIndex))
+	return e.rules.ComputeRanges(e.ledger.genesis, e.getBalance(treasuryIndex))
 }
 
 // isWithinBounds reports whether a proposal may replace the parameters with changed.
 func (e *Execution) isWithinBounds(changed *types.Parameters) bool {
-	return e.rules.ParameterBounds == nil ||
-		e.computeParameterRanges().RestrictToChange(e.state.registry.Parameters).ClampParameters(*changed) == *changed
+	if e.rules.ParameterBounds == nil {
+		return changed.MaxBlockBytes <= e.rules.MaxBlockBytes
+	}
+	return e.computeParameterRanges().RestrictToChange(e.state.registry.Parameters).ClampParameters(*changed) == *changed
 }
 
 // adoptParameterBounds starts the first block under new Rules.ParameterBounds. It moves the

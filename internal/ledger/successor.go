@@ -100,7 +100,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	treasury := genesis.Members[0]
 	genesis.CooperativeKey, genesis.TreasuryBalance, genesis.Members = treasury.OwnerKey, treasury.Balance, genesis.Members[1:]
 	// A value in genesis stays allowed, so one from a version without bounds must not be inherited.
-	ranges := genesis.ProtocolVersion().Rules().ParameterBounds.ComputeRanges(l.genesis, treasury.Balance)
+	ranges := genesis.ProtocolVersion().Rules().ComputeRanges(l.genesis, treasury.Balance)
 	parameters := ranges.ClampParameters(registry.Parameters)
 	if !registry.Rules().HasIncarnations {
 		parameters.MassRestartPercent = genesis.Parameters().MassRestartPercent

@@ -95,8 +95,8 @@ func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, err
 	if err != nil {
 		return nil, err
 	}
-	bounds := protocol.Version.Rules().ParameterBounds
-	ranges := bounds.ComputeRanges(s.config.Genesis, treasury.Amount).RestrictToChange(registry.Parameters)
+	rules := protocol.Version.Rules()
+	ranges := rules.ComputeRanges(s.config.Genesis, treasury.Amount).RestrictToChange(registry.Parameters)
 	lowest, highest := ranges.Lowest.List(), ranges.Highest.List()
 	formatValue := func(p types.Parameter) string { return p.Name.FormatValue(*p.Value, s.config.Genesis.Decimals) }
 	for index, parameter := range registry.Parameters.List() {

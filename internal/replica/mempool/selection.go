@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
@@ -80,7 +79,7 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 		}
 		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
-		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > batchpool.WindowBytes*3/2 {
+		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > p.batches.GetMaxWindowBytes(node)*3/2 {
 			health = max(health, peers.Slow)
 		}
 		byHealth[health] = append(byHealth[health], node)

@@ -62,6 +62,8 @@ func New(config Config) *Network {
 		config.Stakes = []uint64{1000_00, 1000_00, 1000_00, 1000_00}
 	}
 	genesis := types.NewGenesis(cmp.Or(config.Start, time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)))
+	// Every protocol version allows these limits. They are part of the genesis hash, from which leaders are drawn.
+	genesis.MaxBlockBytes, genesis.MaxBlockSignatures, genesis.MaxBlockTransfers = 96<<20, 600_000, 600_000
 	n := &Network{Genesis: genesis, Scheme: blstest.NewScheme(), config: config}
 	if config.UseRealBLS {
 		n.Scheme = bls.NewScheme()

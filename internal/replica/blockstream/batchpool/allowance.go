@@ -7,9 +7,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// MaxOrderedBytes bounds the batches of one block, the transactions that it skips included.
-const MaxOrderedBytes = types.MaxBlockBytesLimit + types.MaxBlockBytesLimit/4
-
 // history is what the recent views show about the network's capacity.
 type history struct {
 	// blockBytes has the sizes of the last blocks, indexed by height.
@@ -22,6 +19,9 @@ type history struct {
 	hasOpenOrder bool
 }
 
+// GetMaxOrderedBytes bounds the batches of one block, the transactions that it skips included.
+func (p *Pool) GetMaxOrderedBytes() int { return int(p.turn.GetNextRules().MaxBlockBytes) / 4 * 5 }
+
 // GetPeakBlockBytes returns the size of the largest recent block's transactions.
 func (p *Pool) GetPeakBlockBytes() int { return slices.Max(p.history.blockBytes[:]) }
 
@@ -33,8 +33,20 @@ func (p *Pool) GetAllowanceBytes(sender types.NodeID) int {
 }
 
 func (p *Pool) getFullAllowanceBytes(sender types.NodeID) int {
-	recentBytes := max(p.history.senderBytes[0][sender], p.history.senderBytes[1][sender])
-	return max(recentBytes/2, p.tuning.MinAllowanceBytes)
+	return max(p.getRecentBytes(sender)/2, p.tuning.MinAllowanceBytes)
+}
+
+func (p *Pool) getRecentBytes(sender types.NodeID) int {
+	return max(p.history.senderBytes[0][sender], p.history.senderBytes[1][sender])
+}
+
+// GetMaxWindowBytes returns how much of a correct sender's batches may be unordered. It covers what a
+// steady sender publishes between a seal and the next leader's first part.
+func (p *Pool) GetMaxWindowBytes(sender types.NodeID) int {
+	if !p.turn.GetNextRules().HasGrowingWindows {
+		return WindowBytes
+	}
+	return max(p.getRecentBytes(sender)/4, WindowBytes)
 }
 
 // GetBlockLimitBytes returns how much a leader may order. A third of the stake can report
@@ -42,7 +54,7 @@ func (p *Pool) getFullAllowanceBytes(sender types.NodeID) int {
 func (p *Pool) GetBlockLimitBytes() int {
 	const minAbandonedCount = 2
 	if p.history.abandonedCount < minAbandonedCount {
-		return MaxOrderedBytes
+		return p.GetMaxOrderedBytes()
 	}
 	return max(p.GetPeakBlockBytes(), WindowBytes) >> (p.history.abandonedCount - minAbandonedCount)
 }
@@ -62,5 +74,5 @@ func (p *Pool) GetWindowBytes(sender types.NodeID) int {
 	for _, sizeBytes := range p.unorderedBytes {
 		freeBytes -= sizeBytes
 	}
-	return min(WindowBytes, max(freeBytes, totalBytes/schedule.MaxDisseminators))
+	return min(p.GetMaxWindowBytes(sender), max(freeBytes, totalBytes/schedule.MaxDisseminators))
 }

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// WindowBytes is how much of a correct disseminator's batches may be unordered.
-	// Validators accept twice that, since they learn of the order at different times.
+	// WindowBytes is the lowest result of GetMaxWindowBytes. Validators accept twice that
+	// result, since they learn of the order at different times.
 	WindowBytes = 4 << 20
 	// lifetimeBlocks is for how many blocks after its height a batch is kept.
 	lifetimeBlocks = 4
@@ -161,7 +161,7 @@ func (p *Pool) isEligible(sender types.NodeID, height uint64) bool {
 
 // HasCapacity implements broadcast.BatchHandler.
 func (p *Pool) HasCapacity(sender types.NodeID, height uint64) bool {
-	return p.isEligible(sender, height) && p.unorderedBytes[sender] < 2*WindowBytes
+	return p.isEligible(sender, height) && p.unorderedBytes[sender] < 2*p.GetMaxWindowBytes(sender)
 }
 
 // AdmitBatch implements broadcast.BatchHandler.

@@ -17,6 +17,8 @@ const (
 	maxDirectBytes = 8 << 10
 	// maxLateVoteOffers bounds the signature checks that peers can ask of a leader.
 	maxLateVoteOffers = 8
+	// A large block has about maxPartsPerBlock parts, because each concludes one equation per core.
+	maxPartsPerBlock = 32
 )
 
 // production is the block that this validator builds as the current leader.
@@ -131,7 +133,8 @@ func (p *Pipeline) orderIfReady() {
 	if current == nil || current.isVerifying || current.isSealed || current.isFinished {
 		return
 	}
-	isRoundDue := current.isDue || (!current.isFull && p.batches.CountOrderableBytes()-current.waitingBytes >= p.tuning.MinOrderBytes)
+	minBytes := max(p.tuning.MinOrderBytes, p.ctx.LastBlockBytes/maxPartsPerBlock)
+	isRoundDue := current.isDue || (!current.isFull && p.batches.CountOrderableBytes()-current.waitingBytes >= minBytes)
 	if !isRoundDue {
 		if current.isUnblocked {
 			p.orderBatches(current, false)

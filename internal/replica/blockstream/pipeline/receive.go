@@ -174,8 +174,8 @@ func (p *Pipeline) addParts(r *reception) error {
 }
 
 func (p *Pipeline) checkNamedBytes(r *reception) error {
-	if namedBytes, _ := p.countNamedBytes(r); namedBytes > batchpool.MaxOrderedBytes {
-		return fmt.Errorf("stream names %d bytes, the limit is %d", namedBytes, batchpool.MaxOrderedBytes)
+	if namedBytes, _ := p.countNamedBytes(r); namedBytes > p.batches.GetMaxOrderedBytes() {
+		return fmt.Errorf("stream names %d bytes, the limit is %d", namedBytes, p.batches.GetMaxOrderedBytes())
 	}
 	return nil
 }

@@ -32,8 +32,8 @@ func newTestPipeline() (*Pipeline, *looptest.Network) {
 
 // A faulty leader announces the largest batches, and seals its block before they arrive.
 func TestAnnouncedBatchesAreLimitedAfterTheSeal(t *testing.T) {
-	const heldCount = batchpool.MaxOrderedBytes/types.MaxBatchBytes + 1
 	p, network := newTestPipeline()
+	heldCount := p.batches.GetMaxOrderedBytes()/types.MaxBatchBytes + 1
 	inquiryCount := 0
 	network.Filter = func(message *looptest.Message) bool {
 		if message.Kind == wire.KindRepairInquiry {
@@ -43,12 +43,12 @@ func TestAnnouncedBatchesAreLimitedAfterTheSeal(t *testing.T) {
 	}
 	r, keys := p.getReception(p.turn.View), make([]broadcast.Key, heldCount+1)
 	for index := range keys {
-		keys[index] = broadcast.Key{1, byte(index)}
+		keys[index] = broadcast.Key{1, byte(index), byte(index >> 8)}
 	}
 	r.waitingParts = []Part{{Announced: keys}}
 	p.endReception(r, p.addParts(r))
 	if network.RunFor(p.ctx.Slot); inquiryCount == 0 {
-		t.Fatal("no inquiry was sent below MaxOrderedBytes")
+		t.Fatal("no inquiry was sent below GetMaxOrderedBytes")
 	}
 	content := &ledger.Batch{Bytes: make([]byte, types.MaxBatchBytes), Sender: 1}
 	for _, key := range keys[:heldCount] {
@@ -57,6 +57,6 @@ func TestAnnouncedBatchesAreLimitedAfterTheSeal(t *testing.T) {
 	network.RunFor(p.tuning.ProcessingDelay)
 	inquiryCount = 0
 	if network.RunFor(p.ctx.Slot); inquiryCount > 0 {
-		t.Errorf("%d inquiries were sent above MaxOrderedBytes, expected 0", inquiryCount)
+		t.Errorf("%d inquiries were sent above GetMaxOrderedBytes, expected 0", inquiryCount)
 	}
 }
