@@ -198,7 +198,7 @@ func TestTransferExitCodes(t *testing.T) {
 
 	c.nodes[0].Kill()
 	c.requireFields(c.runJSON(3, transfer+"--id stalled --timeout 1s"), jsonObject{"id": "stalled", "height": 0})
-	c.requireFields(c.runJSON(0, "statement member1/1 --to 9000-01-01"), jsonObject{"closing_balance": "100000001.00", "complete": false})
+	c.requireFields(c.runJSON(0, "statement member1/1 --to 9000-01-01 --stale"), jsonObject{"closing_balance": "100000001.00", "complete": false})
 }
 
 func TestClosedPipeGivesAnUnknownOutcome(t *testing.T) {

@@ -11,13 +11,15 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/base/process"
+	"marlowe.example/marrow/internal/operator/devnet"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 // releasedFilesDirectory has payment files, and the transfers that each release has signed for them.
 const releasedFilesDirectory = repositoryDirectory + "/internal/cli/testdata/releases"
 
 var updatesReleasedTransfers = flag.Bool("update-released-transfers", false,
-	"record the transfers of the releases in MARROW_RELEASES")
+	"record the transfers that the releases sign")
 
 // upgradingNetwork is a network of one validator that an earlier release has started.
 type upgradingNetwork struct {
@@ -26,13 +28,9 @@ type upgradingNetwork struct {
 	node            *process.Process
 }
 
-// startUpgradingNetwork skips the test unless MARROW_RELEASES has the program COMMIT/marrow.
 func startUpgradingNetwork(t *testing.T, commit string) *upgradingNetwork {
-	if os.Getenv("MARROW_RELEASES") == "" {
-		t.Skip("MARROW_RELEASES is not set")
-	}
-	n := &upgradingNetwork{workspace: newWorkspace(t), commit: commit,
-		program: filepath.Join(os.Getenv("MARROW_RELEASES"), commit, "marrow")}
+	n := &upgradingNetwork{workspace: newWorkspace(t), commit: commit}
+	n.program = n.buildRelease(commit)
 	basePort := n.findBasePort(2)
 	n.runRelease(0,
 		fmt.Sprint("devnet --init-only --dir network --validators 1 --slot ", testSlot, " --base-port ", basePort))
@@ -131,6 +129,41 @@ func TestNoFileOfAnEarlierReleaseIsPaidAgain(t *testing.T) {
 				n.requireNoError(os.WriteFile(filepath.Join(releasedFilesDirectory, commit+".json"),
 					append(content, '\n'), 0o600))
 			}
+		})
+	}
+}
+
+// writeUndatedExport writes export.xml, whose only references are a TxId and the UETR with uetrNumber.
+func (w *workspace) writeUndatedExport(uetrNumber int, creationTime time.Time) {
+	w.writeFile("export.xml", fmt.Sprintf(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08">
+	<FIToFICstmrCdtTrf><GrpHdr><MsgId>%d</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>
+	<PmtId><EndToEndId>NOTPROVIDED</EndToEndId><TxId>kept</TxId><UETR>00000000-0000-4000-8000-%012[1]d</UETR></PmtId>
+	<IntrBkSttlmAmt Ccy="EUR">24.00</IntrBkSttlmAmt><DbtrAgt><FinInstnId><BICFI>AAAADEFF</BICFI></FinInstnId></DbtrAgt>
+	<CdtrAgt><FinInstnId><BICFI>BBBBDEFF</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`,
+		uetrNumber, creationTime.UTC().Format(time.RFC3339)))
+}
+
+func TestLaterExportOfAPaymentOfVersion4IsRefused(t *testing.T) {
+	const pay = "pay export.xml --directory banks.csv --currency EUR" + payerKey
+	for name, expectedCause := range map[string]string{"upgrade": "which was settled", "successor": "is unavailable"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorkspace(t)
+			released := w.buildRelease(lastVersion4Commit)
+			w.runProgram(0, released, strings.Fields(fmt.Sprint("devnet --init-only --dir . --validators 1 --slot ",
+				testSlot, " --base-port ", w.findBasePort(2)))...)
+			c := w.startNetwork(testnet.Must(devnet.Open(w.directory)), released)
+			w.writeFile("banks.csv", "identifier,account\nAAAADEFF,member0\nBBBBDEFF,member1\n")
+			w.writeUndatedExport(1, time.Now())
+			w.runProgram(0, released, strings.Fields(pay)...)
+			if name == "successor" {
+				c.startSuccessorAt(c.getHeight())
+			} else {
+				process.StopAll(c.nodes)
+				w.startNetwork(c.network, marrowPath).waitForNewestVersion()
+			}
+			w.writeUndatedExport(2, time.Now().AddDate(0, 0, 1))
+			w.requireSubstrings(w.runMarrow(1, pay).stderr, expectedCause)
+			w.requireFields(w.runJSON(0, "balance member1/0"), jsonObject{"balance": "1000024.00"})
 		})
 	}
 }
