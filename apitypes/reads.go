@@ -177,6 +177,8 @@ type Block struct {
 	Votes types.Votes `json:"votes"`
 	// Finality is nil at height 0.
 	Finality *types.FinalityProof `json:"finality,omitzero"`
+	// HistoryPath leads to the history root of the block that the request names as history_height.
+	HistoryPath types.HistoryPath `json:"history_path,omitempty"`
 }
 
 // EraList is a page of consecutive era proofs.

@@ -183,6 +183,11 @@ func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
 	return getJSON[Block](ctx, c, "/v1/blocks/%d", height)
 }
 
+// GetBlockWithPath is GetBlock with the path to the history root of the later block at historyHeight.
+func (c *Client) GetBlockWithPath(ctx context.Context, height, historyHeight uint64) (*Block, error) {
+	return getJSON[Block](ctx, c, "/v1/blocks/%d?history_height=%d", height, historyHeight)
+}
+
 // GetRawBlock returns a whole block, with its signed transactions and results.
 func (c *Client) GetRawBlock(ctx context.Context, height uint64) (block *types.Block, err error) {
 	err = c.retry(ctx, func(current *attempt) (err error) {

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/types"
@@ -29,7 +30,9 @@ func TestFetchedBlockMustMatchTheHomesHeader(t *testing.T) {
 		}))
 		a := new(app.App)
 		a.NodeURLs = []string{server.URL}
-		_, err := a.NewBlockFetcher(network.Genesis)(t.Context(), &expected.Header)
+		auditor := &audit.Auditor{Genesis: network.Genesis}
+		a.ConnectAuditor(t.Context(), auditor)
+		_, err := auditor.FetchBlock(t.Context(), &expected.Header)
 		if server.Close(); errors.Is(err, app.ErrBlockNotFetched) != (served != expected) {
 			t.Errorf(
 				"block %d with %d batches gives the error %v, expected one for any but the true block",

@@ -21,7 +21,7 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 		GetSlot: func() uint64 { return n.home.Genesis.LastEndedSlot(n.options.Now()) }, CallNode: n.callArchiveNode,
 	})
 	options := history.Options{
-		Network: network, NodeKey: n.home.TransportKey.PublicKey(),
+		Network: network, Headers: r.Headers, NodeKey: n.home.TransportKey.PublicKey(),
 		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
 		FetchBlock: n.fetchArchivedBlock, RestoreBody: r.Store.RestoreBody,
 		Retention: config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,

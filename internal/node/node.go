@@ -180,7 +180,8 @@ func (n *node) openMesh(instanceID uint64) error {
 func (n *node) serve(index *history.Index) error {
 	r := n.replica
 	submissions := ingress.New(ingress.Config{
-		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Store: r.Prover, Node: n, Quota: r.Pool.Quota, Now: r.Context.Now,
+		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Node: n,
+		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Now: r.Context.Now,
 	})
 	r.Context.IDs = index
 	r.Chain.Subscribe(index.Publish)
@@ -194,8 +195,10 @@ func (n *node) serve(index *history.Index) error {
 	if err := errors.Join(tokenErr, tlsErr); err != nil {
 		return err
 	}
+	blocks := r.Headers.GetBlockingView()
 	server, err := api.New(api.Config{
-		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, Store: r.Store, History: index, Ingress: submissions, Prover: r.Prover,
+		Genesis: n.home.Genesis, Node: n, Votes: r.Enforcer.Votes(), Ledger: r.Ledger, History: index,
+		Ingress: submissions, Store: blocks, Prover: r.Prover.WithBlocks(blocks),
 		Token: token, TLS: tlsConfig, Explorer: explorer.NewHandler(), Yield: n.loop.yield,
 		Version: process.ReadVersion(), Logger: n.options.Logger, Now: r.Context.Now,
 	})

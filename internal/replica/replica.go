@@ -39,6 +39,7 @@ import (
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/internal/storage/prunedheaders"
 	"marlowe.example/marrow/types"
 )
 
@@ -89,11 +90,13 @@ type Config struct {
 // Replica is used on the loop only, except where a component says otherwise. Its
 // driver calls Peers.Add, Peers.Remove and Context.Dispatch.
 type Replica struct {
-	Context   *loop.Context
-	Store     *blockstore.Store
-	Ledger    *ledger.Ledger
-	Trust     *trust.Keeper
-	Prover    *prover.Prover
+	Context *loop.Context
+	Store   *blockstore.Store
+	Ledger  *ledger.Ledger
+	Trust   *trust.Keeper
+	Prover  *prover.Prover
+	// Headers is safe on any goroutine. The driver passes it to the history index.
+	Headers   *prunedheaders.Pruner
 	Peers     *peers.Table
 	Resolver  *resolver.Resolver
 	Chain     *chain.Chain
@@ -150,6 +153,10 @@ func (r *Replica) openChain() (err error) {
 	if err != nil {
 		return err
 	}
+	getSlot := func() uint64 { return r.config.Genesis.LastEndedSlot(r.Context.Now()) }
+	fetcher := prunedheaders.NewFetcher(r.Store, r.Prover, getSlot)
+	expireVotes := func(height uint64) bool { return r.Enforcer.ExpireVotes(height) }
+	r.Headers = prunedheaders.NewPruner(fetcher, r.config.Genesis, r.Ledger.Registry, expireVotes)
 	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger, r.handleChainChange); err != nil {
 		return err
 	}
@@ -196,7 +203,8 @@ var syncKinds = []wire.Kind{
 }
 
 func (r *Replica) openTrust() (err error) {
-	r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, r.Store, r.config.TransportKey.PublicKey())
+	headers := r.Headers.GetNonBlockingView()
+	r.Trust, err = trust.Open(r.Context, r.config.Checkpoint, r.Chain, headers, r.config.TransportKey.PublicKey())
 	return err
 }
 
@@ -215,10 +223,11 @@ func (r *Replica) openSlashing() (err error) {
 		return err
 	}
 	r.closers = append(r.closers, r.Enforcer.Close)
+	r.Enforcer.EnableExpiry(r.Store)
 	r.Chain.Subscribe(r.Enforcer.HandleFinalized)
 	r.Forks, err = forkwatch.Open(r.Context, r.config.FS, r.joinPath(ForkDirectory), forkwatch.Dependencies{
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
-		HaltStore:  r.config.DigestStores.Persistent,
+		HaltStore: r.config.DigestStores.Persistent, FetchingStore: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()),
 		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPaths: r.config.HaltMarkerPaths, OnEvidence: r.Enforcer.ObserveEvidence,
 	})
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/operator/audit"
+	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
 
@@ -19,25 +20,41 @@ const prunedBlockAttempts = 8
 
 var ErrBlockNotFetched = errors.New("the home has pruned it, and no running node has supplied it")
 
-// NewBlockFetcher returns the function that gets the blocks which a home has pruned from a running node, or
-// nil if neither --node nor its variable names one. It connects at its first call.
-func (a *App) NewBlockFetcher(genesis *types.Genesis) audit.BlockFetcher {
+// ConnectAuditor lets auditor get the blocks and headers that a home has pruned from a running node, if
+// --node or its variable names one. It connects at the first fetch, and fetches headers under ctx.
+func (a *App) ConnectAuditor(ctx context.Context, auditor *audit.Auditor) {
 	if len(a.NodeURLs) == 0 && os.Getenv(NodeVariable) == "" {
-		return nil
+		return
 	}
 	connect := sync.OnceValues(func() (*client.Client, error) {
 		config, err := a.loadClientConfig()
 		if err != nil {
 			return nil, err
 		}
-		config.Genesis, config.AllowsStaleReads = genesis, true
+		config.Genesis, config.AllowsStaleReads = auditor.Genesis, true
 		config.MaxAttempts = prunedBlockAttempts * len(config.URLs)
 		config.IdleTimeout = cmp.Or(a.Timeout, time.Minute)
 		// The home's own header decides whether the block is the right one.
 		config.OnDisputed = func(*client.Problem) error { return nil }
 		return client.New(config)
 	})
-	return func(ctx context.Context, header *types.Header) (block *types.Block, _ error) {
+	auditor.FetchHeader = func(height, historyHeight uint64) (*blockstore.ProvenHeader, error) {
+		var block *client.Block
+		c, err := connect()
+		if err == nil {
+			block, err = c.GetBlockWithPath(ctx, height, historyHeight)
+		}
+		if err == nil && block.Finality == nil {
+			err = errors.New("it has no finality proof")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrBlockNotFetched, err)
+		}
+		return &blockstore.ProvenHeader{
+			Votes: block.Votes, Finality: *block.Finality, HistoryHeight: historyHeight, HistoryPath: block.HistoryPath,
+		}, nil
+	}
+	auditor.FetchBlock = func(ctx context.Context, header *types.Header) (block *types.Block, _ error) {
 		c, err := connect()
 		if err == nil {
 			block, err = c.GetRawBlock(ctx, header.Height)

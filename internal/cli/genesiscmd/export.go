@@ -104,7 +104,7 @@ func (e *genesisExport) run(ctx context.Context) error {
 			return fmt.Errorf("%s is not the home of a stopped node: %w", directory, err)
 		}
 		defer source.Close()
-		source.FetchBlock = e.NewBlockFetcher(source.Genesis)
+		e.ConnectAuditor(ctx, &source.Auditor)
 		source.OnProgress = func(height, lastHeight uint64) {
 			progress.Do(func() { e.PrintNote("%s: read %d of %d blocks", directory, height, lastHeight) })
 		}

@@ -44,6 +44,7 @@ func NewAuditCommand(a *app.App) *cobra.Command {
 			return err
 		}
 		auditor := &audit.Auditor{FS: vfs.Default, Genesis: genesis, GenesisFiles: os.DirFS(homes[0]), Scheme: bls.NewScheme()}
+		a.ConnectAuditor(ctx, auditor)
 		report, err := compareReceipt(a, auditor, homes[0], receiptPath)
 		if err == nil && report == nil && len(homes) == 2 {
 			report, err = auditor.CompareDirectories(GetStoreDirectory(homes[0]), GetStoreDirectory(homes[1]))
@@ -54,7 +55,6 @@ func NewAuditCommand(a *app.App) *cobra.Command {
 		if report != nil {
 			return reportFork(a, report, reportPath)
 		}
-		auditor.FetchBlock = a.NewBlockFetcher(genesis)
 		var archiveErr error
 		if !skipsArchive {
 			archiveErr = auditArchives(ctx, a, genesis, homes)
@@ -158,7 +158,7 @@ func auditHome(ctx context.Context, a *app.App, auditor audit.Auditor, directory
 	summary, err := auditor.CheckDirectory(ctx, GetStoreDirectory(directory))
 	if errors.Is(err, app.ErrBlockNotFetched) && len(a.NodeURLs) == 0 && ctx.Err() == nil {
 		a.PrintNote("%s: %v", directory, err)
-		auditor.FetchBlock = nil
+		auditor.FetchBlock, auditor.FetchHeader = nil, nil
 		summary, err = auditor.CheckDirectory(ctx, GetStoreDirectory(directory))
 	}
 	if err == nil && summary.BaseHeight > 0 {

@@ -86,8 +86,13 @@ func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*apitypes
 	return list, nil
 }
 
-func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*apitypes.Block, error) {
-	if err := s.checkFinalized(ctx, input.Height); err != nil {
+type blockInput struct {
+	HeightPath
+	HistoryHeight uint64 `query:"history_height" doc:"Adds the path to the history root of this later block."`
+}
+
+func (s *Server) getBlock(ctx context.Context, input *blockInput) (*apitypes.Block, error) {
+	if err := s.checkFinalized(ctx, max(input.Height, input.HistoryHeight)); err != nil {
 		return nil, err
 	}
 	if input.Height == 0 {
@@ -97,8 +102,11 @@ func (s *Server) getBlock(ctx context.Context, input *HeightPath) (*apitypes.Blo
 	if err != nil {
 		return nil, err
 	}
-	finality, err := s.config.Store.ReadFinalityProof(input.Height)
-	return &apitypes.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes, Finality: finality}, err
+	block := &apitypes.Block{BlockSummary: s.summarizeBlock(&stored.Header), Votes: stored.Votes}
+	if block.Finality, err = s.config.Store.ReadFinalityProof(input.Height); err == nil {
+		block.HistoryPath, err = s.config.Prover.ReadHistoryPath(input.Height, input.HistoryHeight)
+	}
+	return block, err
 }
 
 func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.FinalityProof, error) {

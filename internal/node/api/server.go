@@ -53,7 +53,7 @@ type Config struct {
 	Node    Node
 	Votes   VoteLog
 	Ledger  *ledger.Ledger
-	Store   *blockstore.Store
+	Store   *blockstore.View
 	Prover  *prover.Prover
 	History *history.Index
 	Ingress *ingress.Ingress

@@ -10,12 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/internal/storage/prunedheaders"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
@@ -29,6 +31,8 @@ type Auditor struct {
 	GenesisFiles fs.FS
 	// FetchBlock, unless nil, supplies pruned blocks. CheckDirectory then replays from genesis.
 	FetchBlock BlockFetcher
+	// FetchHeader, unless nil, supplies pruned headers. It is required with FetchBlock.
+	FetchHeader HeaderFetcher
 	// OnProgress, unless nil, is called after each block of CheckDirectory.
 	OnProgress func(height, tipHeight uint64)
 }
@@ -36,8 +40,34 @@ type Auditor struct {
 // BlockFetcher returns the block of header, whose body it has checked.
 type BlockFetcher func(ctx context.Context, header *types.Header) (*types.Block, error)
 
+// HeaderFetcher returns the unverified header at height, with its path to the block at historyHeight.
+type HeaderFetcher func(height, historyHeight uint64) (*blockstore.ProvenHeader, error)
+
+var errNoHeaderFetcher = errors.New("pass --node with the URL of any running node")
+
+// OpenHistory opens the store in directory. Its pruned headers come from FetchHeader, and are verified.
+func (a *Auditor) OpenHistory(directory string) (*blockstore.View, error) {
+	store, err := blockstore.OpenReadOnly(a.FS, directory, a.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: store})
+	fetcher := prunedheaders.NewFetcher(store, proofs, nil)
+	fetcher.Connect(prunedheaders.Transport{Fetch: func(height, historyHeight uint64, verify func([]byte) error) error {
+		if a.FetchHeader == nil {
+			return errNoHeaderFetcher
+		}
+		proven, err := a.FetchHeader(height, historyHeight)
+		if err != nil {
+			return err
+		}
+		return verify(codec.Encode(proven))
+	}})
+	return fetcher.GetBlockingView(), nil
+}
+
 // ReadBlock returns the block at height from store, or from FetchBlock if it is pruned.
-func (a *Auditor) ReadBlock(ctx context.Context, store *blockstore.Store, height uint64) (*types.Block, error) {
+func (a *Auditor) ReadBlock(ctx context.Context, store *blockstore.View, height uint64) (*types.Block, error) {
 	block, err := store.ReadBlock(height)
 	if !errors.Is(err, blockstore.ErrPruned) || a.FetchBlock == nil {
 		return block, err
@@ -54,7 +84,7 @@ type Summary struct {
 	Height uint64     `json:"height"`
 	Hash   types.Hash `json:"hash"`
 	// BaseHeight is 0, or for a pruned store the height of the snapshot that the
-	// replay started from. Up to it, only headers, votes and proofs were checked.
+	// replay started from. Up to it, only the retained headers, votes and proofs were checked.
 	BaseHeight uint64 `json:"base_height"`
 	// EntryCounts counts the replayed entries by kind.
 	EntryCounts map[types.EntryKind]uint64 `json:"entry_counts"`
@@ -70,7 +100,7 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 	if err := a.Genesis.VerifyPossession(a.Scheme); err != nil {
 		return nil, err
 	}
-	history, err := blockstore.OpenReadOnly(a.FS, directory, a.Genesis)
+	history, err := a.OpenHistory(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +121,9 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 // CompareDirectories returns the fork report for the stores in two directories,
 // or nil if one history is a prefix of the other.
 func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*types.ForkReport, error) {
-	var histories []*blockstore.Store
+	var histories []*blockstore.View
 	for _, directory := range []string{firstDirectory, secondDirectory} {
-		history, err := blockstore.OpenReadOnly(a.FS, directory, a.Genesis)
+		history, err := a.OpenHistory(directory)
 		if err != nil {
 			return nil, err
 		}
@@ -119,14 +149,14 @@ func (a *Auditor) CompareDirectories(firstDirectory, secondDirectory string) (*t
 	return report, nil
 }
 
-func (a *Auditor) openLedger(history *blockstore.Store) (*ledger.Ledger, error) {
+func (a *Auditor) openLedger(history *blockstore.View) (*ledger.Ledger, error) {
 	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history})
 	return ledger.Open(a.Genesis, a.Scheme, a.GenesisFiles, proofs.ReadHistory)
 }
 
 // openProver replays history from its newest snapshot if validators have joined,
 // because only the registry has their proofs of possession.
-func (a *Auditor) openProver(history *blockstore.Store) (*prover.Prover, error) {
+func (a *Auditor) openProver(history *blockstore.View) (*prover.Prover, error) {
 	state, err := a.openLedger(history)
 	if err != nil {
 		return nil, err
@@ -134,13 +164,13 @@ func (a *Auditor) openProver(history *blockstore.Store) (*prover.Prover, error) 
 	proofs := prover.New(prover.Config{Genesis: a.Genesis, Scheme: a.Scheme, Blocks: history, GetRegistry: state.Registry})
 	if history.Tip().Header.KeysHash != state.Registry().KeysHash {
 		ctx := &loop.Context{Genesis: a.Genesis, GenesisHash: a.Genesis.Hash(), Scheme: a.Scheme, Logger: slog.New(slog.DiscardHandler)}
-		_, err = chain.Open(ctx, history, state, func() {})
+		_, err = chain.Open(ctx, history.Store, state, func() {})
 	}
 	return proofs, err
 }
 
 // FindForkHeight returns the first height at which the histories differ, or 0.
-func FindForkHeight(first, second *blockstore.Store) (uint64, error) {
+func FindForkHeight(first, second *blockstore.View) (uint64, error) {
 	search := voteindex.ForkSearch{High: min(first.Tip().Header.Height, second.Tip().Header.Height)}
 	firstHeader, firstErr := first.ReadHeader(search.High)
 	secondHeader, secondErr := second.ReadHeader(search.High)

@@ -53,8 +53,9 @@ func TestReplayFromSnapshotPasses(t *testing.T) {
 	testnet.Must(0, side.Store.WriteSnapshot(snapshot.Height, snapshot.Root, snapshot))
 	side.AppendSteps(forktest.Step{}, forktest.Step{})
 	state := testnet.Must(ledger.New(auditor.Genesis, auditor.Scheme))
-	testnet.Must(0, restoreOldestSnapshot(side.Store, state))
-	if summary, err := auditor.replayHistory(t.Context(), side.Store, state); err != nil || summary.BaseHeight != 24 || summary.EntryCounts[types.EntryTransfer] != 2 {
+	history := &blockstore.View{Store: side.Store}
+	testnet.Must(0, restoreOldestSnapshot(history, state))
+	if summary, err := auditor.replayHistory(t.Context(), history, state); err != nil || summary.BaseHeight != 24 || summary.EntryCounts[types.EntryTransfer] != 2 {
 		t.Fatalf("summary is %+v with error %v, expected 2 transfers after base height 24", summary, err)
 	}
 }

@@ -17,7 +17,7 @@ import (
 // CompareReceipt applies claim 4 to a receipt that verifies from the set of fromEra.
 // It returns nil if the store in directory has every block that the receipt cites.
 func (a *Auditor) CompareReceipt(directory string, fromEra uint64, receipt *types.Receipt) (*types.ForkReport, error) {
-	history, err := blockstore.OpenReadOnly(a.FS, directory, a.Genesis)
+	history, err := a.OpenHistory(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,9 @@ func listSteps(receipt *types.Receipt) (steps []receiptStep) {
 	return steps
 }
 
-func (a *Auditor) reportStep(history *blockstore.Store, fromEra uint64, step *types.ProofStep) (*types.ForkReport, error) {
+func (a *Auditor) reportStep(
+	history *blockstore.View, fromEra uint64, step *types.ProofStep,
+) (*types.ForkReport, error) {
 	own, ownErr := findConflictingProof(history, &step.Header)
 	proofs, proverErr := a.openProver(history)
 	if err := errors.Join(ownErr, proverErr); err != nil {
@@ -89,7 +91,7 @@ func (a *Auditor) reportStep(history *blockstore.Store, fromEra uint64, step *ty
 
 // findConflictingProof returns a proof, from the first era that has one, of a stored
 // block that conflicts with header.
-func findConflictingProof(history *blockstore.Store, header *types.Header) (*types.FinalityProof, error) {
+func findConflictingProof(history *blockstore.View, header *types.Header) (*types.FinalityProof, error) {
 	var readErr error
 	maxHeight := min(header.Height, history.Tip().Header.Height)
 	firstHeight := uint64(sort.Search(int(maxHeight)+1, func(height int) bool {

@@ -15,7 +15,7 @@ import (
 
 // replay is the state of one CheckDirectory.
 type replay struct {
-	history   *blockstore.Store
+	history   *blockstore.View
 	readBlock func(height uint64) (*types.Block, error)
 	verifier  *verify.Verifier
 	replayer  *chain.Replayer
@@ -25,13 +25,19 @@ type replay struct {
 }
 
 // replayHistory checks all blocks, and executes those above the height of state.
-func (a *Auditor) replayHistory(ctx context.Context, history *blockstore.Store, state *ledger.Ledger) (*Summary, error) {
+func (a *Auditor) replayHistory(ctx context.Context, history *blockstore.View, state *ledger.Ledger) (*Summary, error) {
 	r, err := a.newReplay(history, state)
 	if err != nil {
 		return nil, err
 	}
 	r.readBlock = func(height uint64) (*types.Block, error) { return a.ReadBlock(ctx, history, height) }
-	for height, tipHeight := uint64(1), history.Tip().Header.Height; height <= tipHeight; height++ {
+	firstHeight := uint64(1)
+	if r.summary.BaseHeight > 0 {
+		if firstHeight, err = r.skipPrunedHeaders(); err != nil {
+			return nil, err
+		}
+	}
+	for height, tipHeight := firstHeight, history.Tip().Header.Height; height <= tipHeight; height++ {
 		if err := errors.Join(ctx.Err(), r.checkBlock(height)); err != nil {
 			return nil, fmt.Errorf("block %d: %w", height, err)
 		}
@@ -48,7 +54,30 @@ func (a *Auditor) replayHistory(ctx context.Context, history *blockstore.Store, 
 	return &r.summary, nil
 }
 
-func restoreOldestSnapshot(history *blockstore.Store, state *ledger.Ledger) error {
+// skipPrunedHeaders verifies the era proofs up to the first retained header, and returns its height.
+func (r *replay) skipPrunedHeaders() (uint64, error) {
+	height := r.history.FirstHeaderHeight()
+	if height == 1 {
+		return height, nil
+	}
+	first, err := r.history.ReadHeader(height)
+	if err != nil {
+		return 0, fmt.Errorf("block %d is damaged or not yet backfilled: %w", height, err)
+	}
+	for era := range first.Era() {
+		ending, err := r.history.ReadEraProof(era)
+		if err == nil {
+			err = r.verifier.AddEras([]types.EraProof{*ending})
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	r.summary.Hash = first.ParentHash
+	return height, nil
+}
+
+func restoreOldestSnapshot(history *blockstore.View, state *ledger.Ledger) error {
 	heights := history.ListSnapshots()
 	if len(heights) == 0 {
 		return fmt.Errorf("blocks up to height %d are pruned, and there is no snapshot", history.PrunedHeight())
@@ -58,7 +87,7 @@ func restoreOldestSnapshot(history *blockstore.Store, state *ledger.Ledger) erro
 
 // restoreSnapshot checks the snapshot against the next finalized header, and not
 // against the root in its own file.
-func restoreSnapshot(history *blockstore.Store, state *ledger.Ledger, height uint64) error {
+func restoreSnapshot(history *blockstore.View, state *ledger.Ledger, height uint64) error {
 	child, err := history.ReadHeader(height + 1)
 	if err != nil {
 		return fmt.Errorf("read the state root of snapshot %d: %w", height, err)
@@ -72,7 +101,7 @@ func restoreSnapshot(history *blockstore.Store, state *ledger.Ledger, height uin
 
 // StartReplay returns the ledger of the snapshot at height, or of genesis for 0, and a
 // replayer for the blocks after it.
-func (a *Auditor) StartReplay(history *blockstore.Store, height uint64) (*ledger.Ledger, *chain.Replayer, error) {
+func (a *Auditor) StartReplay(history *blockstore.View, height uint64) (*ledger.Ledger, *chain.Replayer, error) {
 	state, err := a.openLedger(history)
 	if err == nil && height > 0 {
 		err = restoreSnapshot(history, state, height)
@@ -84,7 +113,7 @@ func (a *Auditor) StartReplay(history *blockstore.Store, height uint64) (*ledger
 	return state, replayer, err
 }
 
-func (a *Auditor) newReplayer(history *blockstore.Store, state *ledger.Ledger) (*chain.Replayer, error) {
+func (a *Auditor) newReplayer(history *blockstore.View, state *ledger.Ledger) (*chain.Replayer, error) {
 	base, err := history.ReadHeader(state.Registry().Height)
 	if err != nil {
 		return nil, err
@@ -97,7 +126,7 @@ func (a *Auditor) newReplayer(history *blockstore.Store, state *ledger.Ledger) (
 	return chain.NewReplayer(a.Genesis, a.Scheme, state, base, set), nil
 }
 
-func (a *Auditor) newReplay(history *blockstore.Store, state *ledger.Ledger) (*replay, error) {
+func (a *Auditor) newReplay(history *blockstore.View, state *ledger.Ledger) (*replay, error) {
 	replayer, err := a.newReplayer(history, state)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ import (
 type Source struct {
 	audit.Auditor
 	home  *home.Home
-	store *blockstore.Store
+	store *blockstore.View
 	// archive is nil if the home has none.
 	archive *archive.Archive
 	// hasReceiptTip is set if ApplyReceipt has raised the tip, which then has only its finalizing certificate.
@@ -57,7 +57,7 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 	if s.archive, err = h.OpenArchive(vfs.Default); err != nil {
 		return nil, err
 	}
-	s.store, err = blockstore.OpenReadOnly(vfs.Default, filepath.Join(h.DataDirectory(), replica.BlocksDirectory), h.Genesis)
+	s.store, err = s.OpenHistory(filepath.Join(h.DataDirectory(), replica.BlocksDirectory))
 	return s, err
 }
 

@@ -59,6 +59,9 @@ func (m *maintenance) startStep(done func()) {
 
 // scrubBlocks checks blocks from height down, and returns the next height.
 func (s *Syncer) scrubBlocks(height uint64) (uint64, error) {
+	if height < s.store.FirstHeaderHeight() {
+		return 0, nil
+	}
 	for blockCount, totalBytes := 0, 0; height > 0 && blockCount < scrubBlocksPerSlot && totalBytes < scrubBytesPerSlot; height-- {
 		sizeBytes, err := s.store.CheckBlock(height)
 		if err != nil && !errors.Is(err, blockstore.ErrNotFound) {

@@ -188,7 +188,7 @@ func (r *snapshotRequest) Code(c *codec.Coder) {
 
 // snapshotOffer describes a server's snapshot.
 type snapshotOffer struct {
-	// ancestorHash is the hash of the server's block at the requester's tip height.
+	// ancestorHash is the hash of the server's block at the requester's tip height, or zero if its header is pruned.
 	ancestorHash types.Hash
 	manifest     blockstore.SnapshotManifest
 	partHashes   []types.Hash

@@ -47,8 +47,10 @@ func (s *server) readSnapshot(request *snapshotRequest) (codec.Value, error) {
 
 // readOffer offers the snapshot that the peer is fetching, or else the newest whose root is finalized.
 func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
-	ancestor, err := s.store.ReadHeader(request.tipHeight)
-	if err != nil {
+	var ancestorHash types.Hash
+	if ancestor, err := s.store.ReadHeader(request.tipHeight); err == nil {
+		ancestorHash = ancestor.Hash()
+	} else if !errors.Is(err, blockstore.ErrHeaderPruned) {
 		return nil, err
 	}
 	heights := s.store.ListSnapshots()
@@ -67,7 +69,7 @@ func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
 		manifest.Root = proof.ProvenHeader().ParentStateRoot
 		path, err := s.prover.ReadHistoryPath(height+1, request.pathHeight)
 		return &snapshotOffer{
-			ancestorHash: ancestor.Hash(), manifest: *manifest, partHashes: s.partHashes[height],
+			ancestorHash: ancestorHash, manifest: *manifest, partHashes: s.partHashes[height],
 			rootProof: *proof, historyPath: path,
 		}, err
 	}

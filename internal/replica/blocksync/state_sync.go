@@ -86,7 +86,7 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	validate := func(source wire.Peer, offer *snapshotOffer, finish func(error)) {
 		finish(nil)
 		probe.offers = slices.DeleteFunc(probe.offers, func(other receivedOffer) bool { return other.source == source })
-		if offer.ancestorHash == tip.Hash() {
+		if offer.ancestorHash == tip.Hash() || offer.ancestorHash == (types.Hash{}) {
 			probe.offers = append(probe.offers, receivedOffer{snapshotOffer: offer, source: source})
 		} else {
 			y.reportConflict(source)

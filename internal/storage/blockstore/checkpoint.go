@@ -34,6 +34,8 @@ type checkpoint struct {
 	prunedHeight uint64
 	// firstUnprunedGroup is the group that Prune processes next.
 	firstUnprunedGroup uint64
+	// historyBase has the blocks whose headers are pruned. It is encoded only if it has any.
+	historyBase types.HistoryFrontier
 }
 
 func (p *checkpoint) Code(c *codec.Coder) {
@@ -46,6 +48,9 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]Range)(&p.missingEras), maxRanges)
 	c.Uint64(&p.prunedHeight)
 	c.Uint64(&p.firstUnprunedGroup)
+	if p.historyBase.BlockCount > 0 || (c.IsDecoding() && c.HasInput()) {
+		p.historyBase.Code(c)
+	}
 }
 
 // IsCheckpointDue reports whether a background task should call WriteCheckpoint.

@@ -74,6 +74,9 @@ func (s *Store) adoptFormerState(state *checkpoint, former *Store) {
 	state.missingEras = state.missingEras.addFrom(former.state.missingEras, countEndedEras(&state.tip.Header))
 	state.prunedHeight = max(state.prunedHeight, former.state.prunedHeight)
 	state.advanceTip(&former.state.tip, state.tip.Header.Height+1)
+	if base := former.state.historyBase; base.BlockCount > state.historyBase.BlockCount {
+		state.setHistoryBase(base)
+	}
 	for _, stored := range former.state.candidates {
 		if state.isNewCandidate(stored.height, stored.hash) {
 			state.candidates = slices.Insert(state.candidates, state.countCandidatesUpTo(stored.height), stored)

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
@@ -23,12 +24,15 @@ func (p *checkpoint) getMissingSet(key indexKey) *rangeSet {
 	return &p.missingHeights
 }
 
-func (s *Store) markMissing(key indexKey) {
+// markMissing returns false for a pruned header, which is never missing.
+func (s *Store) markMissing(key indexKey) (isRequired bool) {
 	s.runLocked(func() {
-		if missing := s.state.getMissingSet(key); s.state.isFinalized(key) {
+		if isRequired = !s.state.isHeaderPruned(key); isRequired && s.state.isFinalized(key) {
+			missing := s.state.getMissingSet(key)
 			*missing = missing.addRange(key.number, key.number)
 		}
 	})
+	return isRequired
 }
 
 func (s *Store) markPresent(key indexKey) {
@@ -39,8 +43,11 @@ func (s *Store) markPresent(key indexKey) {
 }
 
 // CheckBlock reads all records of the block at height, updates the missing
-// ranges, and returns the size of its batches. A pruned body is no error.
+// ranges, and returns the size of its batches. A pruned body or header is no error.
 func (s *Store) CheckBlock(height uint64) (sizeBytes int, err error) {
+	if height > 0 && height < s.FirstHeaderHeight() {
+		return 0, nil
+	}
 	block, err := s.ReadBlock(height)
 	if errors.Is(err, ErrPruned) {
 		block, err = s.ReadBlockWithoutBody(height)
@@ -94,7 +101,8 @@ func (s *Store) RestoreBody(block *types.Block) error {
 }
 
 func (s *Store) appendHistory(blocks []HistoryBlock, eras []types.EraProof) error {
-	prunedHeight := s.PrunedHeight()
+	prunedHeight, firstHeight := s.PrunedHeight(), s.FirstHeaderHeight()
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(b HistoryBlock) bool { return b.Header.Height < firstHeight })
 	writer := historyWriter{layout: &s.layout}
 	for _, block := range blocks {
 		block.IsPruned = block.IsPruned || block.Header.Height <= prunedHeight

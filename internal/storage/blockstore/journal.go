@@ -113,11 +113,12 @@ func (s *Store) RewindTo(height uint64) error {
 		state.missingEras = state.missingEras.removeRange(countEndedEras(&finality.Header), math.MaxUint64)
 		state.prunedHeight = min(state.prunedHeight, finality.Header.Height)
 		state.firstUnprunedGroup = min(state.firstUnprunedGroup, finality.Header.Height/s.groupSize)
+		state.limitHistoryBase()
 	})
 }
 
 func (s *Store) findRewindTarget(height uint64) (*types.Justification, error) {
-	for ; height > 0; height-- {
+	for ; height >= s.FirstHeaderHeight(); height-- {
 		finality, err := s.readDirectFinality(height)
 		if !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrIndirectFinality) {
 			return finality, err

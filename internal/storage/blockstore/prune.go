@@ -40,7 +40,7 @@ func (s *Store) PrunedHeight() uint64 {
 // PrunedHeight, the result survives RewindTo and the loss of the checkpoint.
 func (s *Store) MayHavePruned() bool {
 	groups, err := s.listFileNumbers(blocksDirectory, fileExtensions[fileHeaders])
-	return err != nil || len(groups) > 0 || s.PrunedHeight() > 0
+	return err != nil || len(groups) > 0 || s.PrunedHeight() > 0 || s.hasPinnedDirectory()
 }
 
 // listObsoleteFiles returns the files that pruning group removes. A group's first
@@ -93,6 +93,7 @@ func (s *Store) Unprune(lastHeight uint64) error {
 		if state := &s.state; lastHeight < state.prunedHeight {
 			state.missingHeights = state.missingHeights.addRange(lastHeight+1, state.prunedHeight)
 			state.prunedHeight, state.firstUnprunedGroup = lastHeight, min(state.firstUnprunedGroup, (lastHeight+1)/s.groupSize)
+			state.limitHistoryBase()
 		}
 	})
 	return s.runWrite(s.writeCheckpoint)

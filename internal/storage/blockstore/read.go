@@ -33,12 +33,14 @@ func (p *checkpoint) isFinalized(key indexKey) bool {
 func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntry) (T, error)) (value T, err error) {
 	s.mutex.Lock()
 	entry, isPending := s.pendingEntries[key]
-	isFinalized := s.state.isFinalized(key)
+	isFinalized, isPruned := s.state.isFinalized(key), s.state.isHeaderPruned(key)
 	s.mutex.Unlock()
 
 	files := fileReader{layout: &s.layout}
 	defer files.closeFile()
-	if !isFinalized && key.kind == fileBlockIndex {
+	if isPruned {
+		err = ErrHeaderPruned
+	} else if !isFinalized && key.kind == fileBlockIndex {
 		err = ErrNotFound
 	} else if !isPending {
 		entry, err = files.readIndexEntry(key)
@@ -48,8 +50,8 @@ func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntr
 			return value, nil
 		}
 	}
-	if isFinalized && errors.Is(err, ErrNotFound) {
-		s.markMissing(key)
+	if isFinalized && errors.Is(err, ErrNotFound) && !s.markMissing(key) {
+		err = ErrHeaderPruned
 	}
 	var zero T
 	return zero, fmt.Errorf("%v: %w", key, err)
@@ -104,14 +106,14 @@ func (s *Store) ReadBatchHashes(height uint64) ([]types.Hash, error) {
 	})
 }
 
-// ReadBlockWithoutBody returns the header and the votes at height, which pruning
-// retains.
+// ReadBlockWithoutBody returns the header and the votes at height, which Prune retains.
 func (s *Store) ReadBlockWithoutBody(height uint64) (*types.Block, error) {
-	return readIndexed(s, newHeightKey(height), func(files *fileReader, entry indexEntry) (*types.Block, error) {
+	block, err := readIndexed(s, newHeightKey(height), func(files *fileReader, entry indexEntry) (*types.Block, error) {
 		var record blockRecord
 		err := files.readBlockRecord(entry.block, &record)
 		return &types.Block{Header: record.header, Votes: record.votes}, err
 	})
+	return replacePruned(block, err, height, s.ReadProvenHeader, (*ProvenHeader).buildBlock)
 }
 
 // ReadHeader returns the finalized header at height. The headers of genesis and
@@ -152,7 +154,7 @@ func (s *Store) ReadFinalityProof(height uint64) (*types.FinalityProof, error) {
 		if err == nil {
 			return &types.FinalityProof{Ancestors: ancestors, Justification: *justification}, nil
 		} else if !errors.Is(err, ErrIndirectFinality) {
-			return nil, err
+			return replacePruned(nil, err, height, s.ReadProvenHeader, copyFinality)
 		}
 		ancestors = append(ancestors, justification.Header)
 	}

@@ -16,9 +16,11 @@ type environment struct {
 	directory string
 	genesis   *types.Genesis
 	source    Source
-	ledger    Ledger
-	options   Options
-	members   atomic.Pointer[memberTable]
+	// allHeaders is source, except that it waits for the archive nodes for a pruned header.
+	allHeaders headerReader
+	ledger     Ledger
+	options    Options
+	members    atomic.Pointer[memberTable]
 	// lifetime ends at Close.
 	lifetime context.Context
 }

@@ -23,6 +23,7 @@ import (
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/packedbatch"
+	"marlowe.example/marrow/internal/storage/prunedheaders"
 	"marlowe.example/marrow/internal/storage/usedids"
 	"marlowe.example/marrow/types"
 )
@@ -86,6 +87,8 @@ type Options struct {
 	Archive *archive.Archive
 	// Network, unless nil, reaches the archive nodes. Without them, only a node with an Archive prunes.
 	Network Network
+	// Headers, unless nil, prunes the headers of the source and fetches them. It requires Network.
+	Headers *prunedheaders.Pruner
 	// NodeKey distinguishes the node's disk from a copy of it on another node.
 	NodeKey types.PublicKey
 	// FetchBlock, unless nil, returns the verified block of header from a peer, or nil. The

@@ -53,6 +53,7 @@ func newIndex(env *environment) *Index {
 		environment: env, scheduler: &scheduler{environment: env}, runFiles: &runFiles{env},
 		coverage: Coverage{Height: tip.Height, Slot: tip.Slot, PrunedHeight: env.source.PrunedHeight()},
 	}
+	x.allHeaders = env.source
 	x.indexer = &indexer{catalog: x.catalog, published: publishedBlocks{limits: env.options.limits, height: tip.Height}}
 	x.merger, x.ownArchive, x.idSearcher = &merger{x.catalog}, &ownArchive{catalog: x.catalog}, &idSearcher{x.indexer}
 	x.blockFetcher = &blockFetcher{ownArchive: x.ownArchive}
@@ -75,6 +76,7 @@ func Open(fs vfs.FS, directory string, genesis *types.Genesis, source Source, st
 		fs: fs, directory: directory, genesis: genesis, source: source, ledger: state, options: options,
 	})
 	x.tasks = x.listTasks()
+	x.connectHeaders()
 	if err := cmp.Or((&startupRecovery{x.catalog}).recoverFiles(), x.loadDamagedBlocks()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open history index in %s: %w", directory, err), x.Close())
 	}

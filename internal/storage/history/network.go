@@ -74,4 +74,8 @@ func (x *Index) addNetworkTasks(addTask func(failureMessage string, usesArchive 
 	addTask("cannot read the blocks back, so they are not attested", false, x.remote.readBack.runStep)
 	addTask("cannot fetch pruned blocks again", false, x.unpruneLastGroup)
 	addTask("cannot sample the archive nodes", false, x.remote.sampler.runStep)
+	if x.options.Headers != nil {
+		addTask("cannot prune old headers, so they stay on the disk", false, x.pruneHeaders)
+		addTask("cannot fetch pruned headers", false, x.fetchRequestedHeaders)
+	}
 }

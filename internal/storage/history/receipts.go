@@ -110,7 +110,7 @@ func (r *outcomeReader) seekProof(height uint64) (err error) {
 		r.finality = r.recent.Proof
 		return nil
 	}
-	if r.finality, err = r.index.source.ReadFinalityProof(height); err != nil {
+	if r.finality, err = r.index.allHeaders.ReadFinalityProof(height); err != nil {
 		return r.index.explainFailure(height, err)
 	}
 	r.upperTree, r.subtree = merkle.Build(r.layout.groupRoots), nil

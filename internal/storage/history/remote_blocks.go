@@ -68,7 +68,7 @@ type blockFetcher struct {
 
 // fetchVerified passes the own header at q's height, and the replies of archive nodes, to verify.
 func (x *blockFetcher) fetchVerified(q *heightQuery, verify func(reply []byte, header *types.Header) error) error {
-	header, err := x.source.ReadHeader(q.height)
+	header, err := x.allHeaders.ReadHeader(q.height)
 	if err != nil {
 		return x.explainFailure(q.height, err)
 	}

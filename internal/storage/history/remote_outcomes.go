@@ -162,7 +162,7 @@ func (f *outcomeFetcher) hasPosition(position Position) (exists bool) {
 
 func (f *outcomeFetcher) readFinality(position Position) (finality *types.FinalityProof, err error) {
 	if finality = f.finalities[position.Height]; finality == nil {
-		if finality, err = f.index.source.ReadFinalityProof(position.Height); err != nil {
+		if finality, err = f.index.allHeaders.ReadFinalityProof(position.Height); err != nil {
 			return nil, f.index.explainFailure(position.Height, err)
 		}
 		f.finalities[position.Height] = finality

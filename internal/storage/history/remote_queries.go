@@ -28,6 +28,7 @@ const (
 	queryBalances
 	queryMemberIDs
 	queryAllIDs
+	queryHeader
 )
 
 func newQuery(kind queryKind) query {
@@ -44,6 +45,8 @@ func newQuery(kind queryKind) query {
 		return new(memberIDsQuery)
 	case queryAllIDs:
 		return new(allIDsQuery)
+	case queryHeader:
+		return new(headerQuery)
 	}
 	return nil
 }

@@ -72,7 +72,7 @@ func (s *sampler) sampleNode(record *ledger.ArchiveRecord, previous SampleFailur
 	if !attested.Contains(previous.Height) {
 		previous = SampleFailure{Height: attested.First + s.drawRandom()%attested.Count()}
 	}
-	header, err := s.source.ReadHeader(previous.Height)
+	header, err := s.allHeaders.ReadHeader(previous.Height)
 	if err != nil {
 		return SampleFailure{}
 	}

@@ -53,7 +53,7 @@ func (x *Index) FindHeight(t time.Time) (uint64, error) {
 		if middle < coverage.FirstHeight && coverage.FirstHeight <= high {
 			middle = min(coverage.FirstHeight, high-1)
 		}
-		header, err := x.source.ReadHeader(middle)
+		header, err := x.allHeaders.ReadHeader(middle)
 		if err != nil {
 			return 0, x.explainFailure(middle, err)
 		}

@@ -30,8 +30,7 @@ func (p *Prover) ReadCachedHistory(blockCount uint64) (types.HistoryFrontier, er
 
 func (t *historyTree) readFrontier(blockCount uint64, maxHeaderReads int) (types.HistoryFrontier, error) {
 	frontier := types.HistoryFrontier{BlockCount: blockCount}
-	computed := treeReader{historyTree: t, remainingHeaderReads: maxHeaderReads}
-	trusted := treeReader{historyTree: t, remainingHeaderReads: maxHeaderReads, usesFrontierHashes: true}
+	computed, trusted := t.newReader(maxHeaderReads, false), t.newReader(maxHeaderReads, true)
 	for _, id := range listFrontierNodes(blockCount) {
 		root, err := computed.readNode(id)
 		if err != nil {

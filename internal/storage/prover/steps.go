@@ -146,7 +146,7 @@ func (p *Prover) findStepInto(trusted types.TrustedSet, era uint64) *types.Proof
 func (p *Prover) findStep(trusted types.TrustedSet, maxHeight uint64, isEligible func(*types.Header) bool) *types.ProofStep {
 	maxHeight = min(maxHeight, p.Tip().Header.Height)
 	for distance := range min(maxHeight, candidateBlockCount) {
-		proof, err := p.ReadFinalityProof(maxHeight - distance)
+		proof, err := p.config.Blocks.ReadFinalityProof(maxHeight - distance)
 		if err != nil || !isEligible(&proof.Header) {
 			continue
 		}
@@ -184,7 +184,7 @@ func (p *Prover) buildStep(trusted types.TrustedSet, finality *types.Justificati
 // aggregate must have only new signers from the block's set: a later checkpoint
 // lacks the keys of validators that have left.
 func (p *Prover) addLateVotes(step *types.ProofStep) {
-	recorded, err := p.ReadVotes(step.Header.Height + 1)
+	recorded, err := p.config.Blocks.ReadVotes(step.Header.Height + 1)
 	if err != nil || len(recorded.LateVotes) == 0 {
 		return
 	}

@@ -31,6 +31,8 @@ type nodeID struct {
 	index uint64
 }
 
+func (id nodeID) getEndHeight() uint64 { return (id.index + 1) << id.level }
+
 // listFrontierNodes returns the nodes of types.HistoryFrontier.Roots.
 func listFrontierNodes(blockCount uint64) (nodes []nodeID) {
 	for level := bits.Len64(blockCount) - 1; level >= 0; level-- {
@@ -62,17 +64,37 @@ type treeReader struct {
 	*historyTree
 	remainingHeaderReads int
 	usesFrontierHashes   bool
+	// baseHeight is the lowest height whose header is not pruned, or 0. knownNodes lie below it or near it.
+	baseHeight uint64
+	knownNodes map[nodeID]types.Hash
+}
+
+func (t *historyTree) newReader(maxHeaderReads int, usesFrontierHashes bool) *treeReader {
+	r := &treeReader{historyTree: t, remainingHeaderReads: maxHeaderReads, usesFrontierHashes: usesFrontierHashes}
+	if pruned, canPrune := t.blocks.(prunedBlocks); canPrune {
+		base := pruned.GetHistoryBase()
+		r.baseHeight, r.knownNodes = base.BlockCount, map[nodeID]types.Hash{}
+		for index, id := range listFrontierNodes(base.BlockCount) {
+			r.knownNodes[id] = base.Roots[index]
+		}
+	}
+	return r
 }
 
 func (r *treeReader) readNode(id nodeID) (types.Hash, error) {
 	if hash, exists := r.frontierHashes.Load(id); exists && r.usesFrontierHashes {
 		return hash.(types.Hash), nil
 	}
-	if id.level == 0 {
-		return r.readLeaf(id.index)
+	if hash, exists := r.knownNodes[id]; exists {
+		return hash, nil
 	}
 	if hash, exists := r.file.readNode(id); exists {
 		return hash, nil
+	}
+	if id.level == 0 {
+		return r.readLeaf(id.index)
+	} else if id.getEndHeight() <= r.baseHeight {
+		return types.Hash{}, errTreeIncomplete
 	}
 	// Backfill stores the newest blocks first.
 	right, err := r.readNode(nodeID{level: id.level - 1, index: 2*id.index + 1})
@@ -113,7 +135,7 @@ func (r *treeReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 func (t *historyTree) storeNodes(registry *ledger.Registry) (err error) {
-	reader := treeReader{historyTree: t, remainingHeaderReads: maxUpdateHeaderReads}
+	reader := t.newReader(maxUpdateHeaderReads, false)
 	for position, id := range slices.Backward(listFrontierNodes(registry.Height)) {
 		_, nodeErr := reader.readNode(id)
 		if nodeErr != nil && registry.History.BlockCount == registry.Height {
@@ -136,7 +158,10 @@ func (p *Prover) ReadHistoryPath(height, laterHeight uint64) (path types.History
 	if tipHeight := p.Tip().Header.Height; laterHeight > tipHeight+1 {
 		return nil, fmt.Errorf("history of block %d at tip height %d: %w", laterHeight, tipHeight, blockstore.ErrNotFound)
 	}
-	reader := &treeReader{historyTree: p.tree, remainingHeaderReads: maxPathHeaderReads, usesFrontierHashes: true}
+	reader := p.tree.newReader(maxPathHeaderReads, true)
+	if err := reader.addPrunedPaths(p.Blocks, height, laterHeight); err != nil {
+		return nil, err
+	}
 	proof, err := tlog.ProveRecord(int64(laterHeight), int64(height), reader)
 	for _, sibling := range proof {
 		path = append(path, types.Hash(sibling))

@@ -79,7 +79,10 @@ func (s *Slasher) AddStoredBlocks(source VoteSource, tipHeight uint64, maxBlocks
 
 func (s *Slasher) readGapEnd(source VoteSource) (uint64, *types.Votes) {
 	for _, gap := range slices.Backward(s.blocks.gaps) {
-		for _, height := range [...]uint64{gap.First, gap.Last} {
+		if gap.Last < s.expiry.height {
+			break
+		}
+		for _, height := range [...]uint64{max(gap.First, s.expiry.height), gap.Last} {
 			if votes, err := source.ReadVotes(height); err == nil {
 				return height, votes
 			}

@@ -63,8 +63,8 @@ func (s *Slasher) openIndex() (err error) {
 	s.blocks, s.checkpointCount, s.uncheckpointedCount = blockCoverage{}, 0, 0
 	// Both files are opened in any case, so that rebuildIndex finds both to remove.
 	var pagesErr error
-	s.manifest, err = s.openFile(manifestName, indexVersion)
-	pages.log, pagesErr = s.openFile(pagesName, indexVersion)
+	s.manifest, err = s.openIndexFile(manifestName)
+	pages.log, pagesErr = s.openIndexFile(pagesName)
 	if err = errors.Join(err, pagesErr); err != nil {
 		return err
 	}
@@ -85,13 +85,16 @@ func (s *Slasher) openIndex() (err error) {
 	for _, links := range s.index.byValidator {
 		links.sortPages()
 	}
-	return scanValues(s.votes.file, logOffset, func(location recordlog.Location, record *voteRecord) error {
-		found, err := s.index.inspectVotes(&record.votes)
-		if err != nil {
-			return err
-		}
-		return s.indexVotes(found, record.hasPermit, location)
-	})
+	return scanValues(s.votes.file, logOffset, s.replayRecord)
+}
+
+// replayRecord indexes a record that is already in the vote log.
+func (s *Slasher) replayRecord(location recordlog.Location, record *voteRecord) error {
+	found, err := s.index.inspectVotes(&record.votes)
+	if err != nil {
+		return err
+	}
+	return s.indexVotes(found, record.hasPermit, location)
 }
 
 // loadCheckpoint leaves each sequence's pages ordered by number.
@@ -123,7 +126,10 @@ func (s *Slasher) loadCheckpoint(record *checkpoint) error {
 // It also resets the block coverage, so that the chain restores damaged votes.
 func (s *Slasher) rebuildIndex(cause error) error {
 	s.logger.Warn("rebuilding the vote index", "cause", cause)
-	err := errors.Join(closeFiles(s.manifest, s.index.pages.log), s.fs.Remove(s.getPath(manifestName)), s.fs.Remove(s.getPath(pagesName)))
+	err := closeFiles(s.manifest, s.index.pages.log)
+	for _, name := range []string{manifestName, pagesName} {
+		err = errors.Join(err, s.fs.Remove(s.getPath(s.getIndexName(name))))
+	}
 	if err != nil {
 		return err
 	}

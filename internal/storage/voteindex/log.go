@@ -31,6 +31,8 @@ type Log struct {
 	// appended, unless nil, is closed by the next append.
 	appended chan struct{}
 	buffer   []byte
+	// droppedBytes is the difference between a cursor and its offset in file.
+	droppedBytes uint64
 }
 
 // LoggedVotes is one aggregate of a Log.
@@ -45,13 +47,14 @@ type LoggedVotes struct {
 func (l *Log) ReadVotes(cursor uint64, limit int) (votes []LoggedVotes, next uint64, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	next = l.file.Size()
-	err = scanValues(l.file, cursor, func(location recordlog.Location, record *voteRecord) error {
+	next = l.file.Size() + l.droppedBytes
+	offset := cursor - min(cursor, l.droppedBytes)
+	err = scanValues(l.file, offset, func(location recordlog.Location, record *voteRecord) error {
 		if len(votes) >= limit {
-			next = location.Offset
+			next = location.Offset + l.droppedBytes
 			return errLimitReached
 		}
-		votes = append(votes, LoggedVotes{record.votes, location.End()})
+		votes = append(votes, LoggedVotes{record.votes, location.End() + l.droppedBytes})
 		return nil
 	})
 	if errors.Is(err, errLimitReached) {
@@ -66,7 +69,7 @@ func (l *Log) WaitForVotes(ctx context.Context, cursor uint64) error {
 	if l.appended == nil {
 		l.appended = make(chan struct{})
 	}
-	appended, size := l.appended, l.file.Size()
+	appended, size := l.appended, l.file.Size()+l.droppedBytes
 	l.mutex.Unlock()
 	if size > cursor {
 		return nil
@@ -88,6 +91,16 @@ func (l *Log) appendRecord(record *voteRecord) (recordlog.Location, error) {
 	}
 	l.buffer = codec.Append(l.buffer[:0], record)
 	return l.file.Append(l.buffer)
+}
+
+// replaceFile takes a file that lacks only old records. The cursors after those stay valid, and a read from an
+// earlier cursor can repeat votes, but skips none.
+func (l *Log) replaceFile(file *recordlog.Log) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	replaced := l.file
+	l.file, l.droppedBytes = file, l.droppedBytes+replaced.Size()-min(file.Size(), replaced.Size())
+	return replaced.Close()
 }
 
 func (l *Log) syncFile() error {

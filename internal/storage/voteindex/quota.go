@@ -58,7 +58,7 @@ func (s *Slasher) checkQuota(key types.NodeID, client string) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if certified == nil {
+		if certified == nil && charged.targetRound >= s.expiry.round {
 			uncertified = append(uncertified, charged)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	manifestName = "index-manifest"
 	pagesName    = "index-pages"
 
+	fileExtension = ".log"
+
 	votesVersion   = 1
 	pendingVersion = 1
 	indexVersion   = 2
@@ -53,6 +55,9 @@ type Slasher struct {
 	votes  *Log
 	index  *voteIndex
 	blocks blockCoverage
+	// generation counts the times that ExpireVotes has replaced the vote log.
+	generation uint64
+	expiry     expiry
 
 	manifest                                *recordlog.Log
 	checkpointCount                         uint64
@@ -87,7 +92,7 @@ func (s *Slasher) openFiles() (err error) {
 	if s.votes.file, err = s.openFile(votesName, votesVersion); err != nil {
 		return err
 	}
-	if err = s.openPending(); err != nil {
+	if err = errors.Join(s.loadGeneration(), s.openPending()); err != nil {
 		return err
 	}
 	if err = s.openIndex(); errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, recordlog.ErrFormatMismatch) {
@@ -96,10 +101,14 @@ func (s *Slasher) openFiles() (err error) {
 	return err
 }
 
-func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+".log") }
+func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+fileExtension) }
 
 func (s *Slasher) openFile(name string, version uint32) (*recordlog.Log, error) {
 	return recordlog.Open(s.fs, s.getPath(name), getFormat(name, version), nil)
+}
+
+func (s *Slasher) openIndexFile(name string) (*recordlog.Log, error) {
+	return recordlog.Open(s.fs, s.getPath(s.getIndexName(name)), getFormat(name, indexVersion), nil)
 }
 
 func getFormat(name string, version uint32) recordlog.Format {
@@ -160,6 +169,8 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 		return err
 	}
 	isNew := len(found.newSigners) > 0 || (origin == Permitted && !found.isRoundCertified)
+	isExpired := origin != Permitted && s.isExpired(&votes.Link)
+	found.isRoundCertified = found.isRoundCertified || isExpired
 	var quotaErr error
 	// Peers show late votes for certified links in every view, but a client's may exist nowhere else.
 	if origin == Unsolicited && (client != "" || (isNew && !found.isLinkCertified)) {
@@ -173,6 +184,10 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	if !isNew {
 		return quotaErr
 	}
+	// Anybody can show an old certificate again, which would take an entry for each signer. The archive nodes index it.
+	if isExpired && !found.isLinkCertified && votes.Signers.Count() > 1 {
+		return cmp.Or(s.poolAllEvidence(found), quotaErr)
+	}
 	location, err := s.votes.appendRecord(&voteRecord{hasPermit: origin == Permitted, votes: *votes})
 	if err != nil {
 		return err
@@ -182,16 +197,23 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 
 // indexVotes applies one record of the vote log, new or replayed.
 func (s *Slasher) indexVotes(found *finding, hasPermit bool, location recordlog.Location) error {
-	for _, evidence := range found.evidence {
-		if err := s.poolEvidence(evidence); err != nil {
-			return err
-		}
+	if err := s.poolAllEvidence(found); err != nil {
+		return err
 	}
 	if err := s.index.insertVotes(found, hasPermit, location); err != nil {
 		return err
 	}
 	if s.uncheckpointedCount++; s.uncheckpointedCount >= s.checkpointInterval {
 		return s.writeCheckpoint(location.End())
+	}
+	return nil
+}
+
+func (s *Slasher) poolAllEvidence(found *finding) error {
+	for _, evidence := range found.evidence {
+		if err := s.poolEvidence(evidence); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -215,10 +237,17 @@ func (s *Slasher) AddEvidence(evidence types.Evidence) error {
 func (s *Slasher) Sync() error { return errors.Join(s.votes.syncFile(), s.pendingLog.Sync()) }
 
 // Close closes the files without a Sync.
-func (s *Slasher) Close() error {
+func (s *Slasher) Close() (err error) {
+	if s.expiry.copy != nil {
+		err = s.expiry.copy.next.closeGeneration()
+	}
+	return errors.Join(err, s.closeGeneration(), closeFiles(s.pendingLog))
+}
+
+func (s *Slasher) closeGeneration() error {
 	s.votes.mutex.Lock()
 	defer s.votes.mutex.Unlock()
-	files := []*recordlog.Log{s.votes.file, s.pendingLog, s.manifest}
+	files := []*recordlog.Log{s.votes.file, s.manifest}
 	if s.index != nil {
 		files = append(files, s.index.pages.log)
 	}

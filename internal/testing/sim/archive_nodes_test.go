@@ -20,10 +20,13 @@ type archiveScript struct {
 }
 
 func startArchiveScript(t *testing.T, byzantine ...types.NodeID) *archiveScript {
-	s := &archiveScript{Script: NewScript(t, Config{
-		Stakes: EqualStakes(7), Byzantine: types.NewBitmap(byzantine...), SnapshotIntervalBlocks: 1,
-		SelectStorage: func(int) Storage { return Storage{Retention: 4 * Slot} },
-	})}
+	return startArchiveScriptWith(t, Config{Byzantine: types.NewBitmap(byzantine...)})
+}
+
+func startArchiveScriptWith(t *testing.T, config Config) *archiveScript {
+	config.Stakes, config.SnapshotIntervalBlocks = EqualStakes(max(len(config.Stakes), 7)), 1
+	config.SelectStorage = func(int) Storage { return Storage{Retention: 4 * Slot} }
+	s := &archiveScript{Script: NewScript(t, config)}
 	for member := range s.Hosts {
 		s.invoices = append(s.invoices, s.payInvoice(member, "invoice", s.Hosts[5]))
 	}
@@ -120,14 +123,18 @@ func TestPrunedBlocksOutlastTheRestoreOfEveryArchiveNode(t *testing.T) {
 	s.checkHistory(s.Hosts[5])
 }
 
-func TestHistoryMovesToAChangedListOfArchiveNodes(t *testing.T) {
-	t.Parallel()
-	s := startArchiveScript(t)
-	proposal := types.Proposal{Kind: types.ProposalSetArchiveNodes, ArchiveNodes: listArchiveNodes(7)[4:]}
+func (s *archiveScript) setArchiveNodes(nodes []types.ArchiveNode) {
+	proposal := types.Proposal{Kind: types.ProposalSetArchiveNodes, ArchiveNodes: nodes}
 	for _, signed := range s.SignProposal(s.Registry().Slot, 1, proposal, 0, 1, 2, 3, 4) {
 		operation := parseRequest(signed)
 		s.WaitWithin(16*Slot, "outcome of the operation", func() bool { return s.Hosts[4].submitRequest(operation) })
 	}
+}
+
+func TestHistoryMovesToAChangedListOfArchiveNodes(t *testing.T) {
+	t.Parallel()
+	s := startArchiveScript(t)
+	s.setArchiveNodes(listArchiveNodes(7)[4:])
 	s.WaitWithin(60*Slot, "the new list", func() bool { return len(s.Registry().ArchiveNodes) == 3 })
 	s.WaitForAll(s.Hosts[:4], "pruning", func(h *Host) bool { return h.Replica().Store.PrunedHeight() >= s.paidHeight })
 	s.restoreHosts(getEmptyBackup, s.Hosts[4])

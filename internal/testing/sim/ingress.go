@@ -67,7 +67,7 @@ func (p *process) buildIndexOptions() historyindex.Options {
 	options := historyindex.Options{
 		Logger: slog.New(logHandler{p}), Random: rand.New(rand.NewPCG(p.peer.Instance, 0)),
 		GetMember: func() string { return testnet.FormatMemberName(int(h.Node)) },
-		Network:   p.newArchiveNetwork(), NodeKey: p.getTransportKey(),
+		Network:   p.newArchiveNetwork(), NodeKey: p.getTransportKey(), Headers: p.replica.Headers,
 	}
 	if options.Retention = h.storage.Retention; h.storage.HasArchive {
 		options.Archive = h.openArchive()
@@ -103,7 +103,8 @@ func (p *process) openIngress() (err error) {
 		return err
 	}
 	p.ingress = ingress.New(ingress.Config{
-		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Store: r.Prover, Node: p, Quota: r.Pool.Quota, Now: r.Context.Now,
+		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Node: p,
+		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Now: r.Context.Now,
 	})
 	resolver.Serve(r.Resolver, resolver.Service[resolver.Encoded]{
 		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: 1,

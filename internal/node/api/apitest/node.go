@@ -94,7 +94,8 @@ func (n *Network) AddNode(options Options) *Node {
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{
-		Genesis: n.Genesis, Node: node, Votes: node.Slasher.Votes(), Ledger: n.chain.Ledger, Store: node.store,
+		Genesis: n.Genesis, Node: node, Votes: node.Slasher.Votes(), Ledger: n.chain.Ledger,
+		Store:  &blockstore.View{Store: node.store},
 		Prover: proofs, History: node.history, Ingress: node.Ingress, Logger: logger, Now: n.Now,
 	}
 	if options.EditConfig != nil {

@@ -70,6 +70,7 @@ type Enforcer struct {
 	voteCheckServer voteCheckServer
 	copies          evidenceCopies
 	heldCopies      heldCopies
+	expiry          voteExpiry
 	inboxes
 	evidenceRelay
 	strayRelay
@@ -210,6 +211,7 @@ func (e *Enforcer) HandleTick() {
 		e.spreadStrayVotes()
 	}
 	e.removeEndedChecks()
+	e.advanceExpiry()
 	e.indexStoredBlocks()
 }
 

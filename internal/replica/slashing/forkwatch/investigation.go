@@ -1,6 +1,7 @@
 package forkwatch
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -85,7 +86,8 @@ func (i *investigation) examineBranch(branch *voteindex.Branch, done func(isConf
 	registry := i.chain.Registry()
 	i.ctx.RunChecked(loop.LaneUnsolicited, func() (err error) {
 		isConflicting = isExcluded(i.store, &branch.Proof.Header)
-		if report, err = voteindex.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, i.store, branch); err == nil {
+		store := cmp.Or(i.fetchingStore, i.store)
+		if report, err = voteindex.BuildForkReport(i.ctx.Genesis, i.ctx.Scheme, store, branch); err == nil {
 			mustHalt = requiresHalt(i.ctx.Genesis, i.store, registry, report)
 		}
 		return err

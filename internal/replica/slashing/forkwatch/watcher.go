@@ -50,6 +50,8 @@ type Dependencies struct {
 	Peers    Peers
 	Resolver *resolver.Resolver
 	Store    voteindex.ProvenHistory
+	// FetchingStore, unless nil, is Store for building reports. A read of a pruned header makes it fetch that one.
+	FetchingStore voteindex.ProvenHistory
 	// Checkpoint locates the second copy of a halt. If its FS is nil, there is none.
 	Checkpoint checkpointfile.File
 	// TmpFS, unless nil, gets a marker of a halt beside each of TmpPaths, and the proof and the report beside the first.
@@ -67,15 +69,16 @@ type Dependencies struct {
 
 // Watcher is used on the loop only.
 type Watcher struct {
-	ctx        *loop.Context
-	chain      Chain
-	peers      Peers
-	store      voteindex.ProvenHistory
-	resolver   *resolver.Resolver
-	locations  []files
-	haltStore  HaltStore
-	onHalt     func()
-	onEvidence func([]types.Evidence)
+	ctx           *loop.Context
+	chain         Chain
+	peers         Peers
+	store         voteindex.ProvenHistory
+	fetchingStore voteindex.ProvenHistory
+	resolver      *resolver.Resolver
+	locations     []files
+	haltStore     HaltStore
+	onHalt        func()
+	onEvidence    func([]types.Evidence)
 
 	recentHeaders  [recentHeaderCount]types.Header
 	states         map[types.NodeID]*peerState
@@ -96,7 +99,7 @@ type Watcher struct {
 func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watcher, error) {
 	w := &Watcher{
 		ctx: ctx, chain: d.Chain, peers: d.Peers, resolver: d.Resolver, store: d.Store, onHalt: d.OnHalt,
-		haltStore:  d.HaltStore,
+		haltStore: d.HaltStore, fetchingStore: d.FetchingStore,
 		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
 	}
 	if d.TmpFS != nil {
