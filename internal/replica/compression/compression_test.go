@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/base/uuidtext"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -24,7 +25,7 @@ func formatSequentialID(index int) string { return fmt.Sprint("payment-", 1_000_
 
 func formatUUID(index int) string {
 	digest := sha256.Sum256([]byte(formatSequentialID(index)))
-	return string(appendUUID(nil, digest[:]))
+	return string(uuidtext.Append(nil, (*[uuidBytes]byte)(digest[:]), 0))
 }
 
 func signSingleTransfers(network *testnet.Network, count int, formatID func(int) string) (transactions []byte) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/uuidtext"
 	"marlowe.example/marrow/types"
 )
 
@@ -127,7 +128,8 @@ func (d *decoder) decodeID(previous *span) {
 		d.decodeText(previous, 1)
 		return
 	}
-	d.output, d.inputOffset = appendUUID(append(d.output, uuidTextBytes), input[1:]), d.inputOffset+1+uuidBytes
+	d.output = uuidtext.Append(append(d.output, uuidTextBytes), (*[uuidBytes]byte)(input[1:]), 0)
+	d.inputOffset += 1 + uuidBytes
 	*previous = span{len(d.output) - uuidTextBytes, len(d.output)}
 }
 

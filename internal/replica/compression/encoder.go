@@ -3,6 +3,7 @@ package compression
 import (
 	"encoding/binary"
 
+	"marlowe.example/marrow/internal/base/uuidtext"
 	"marlowe.example/marrow/types"
 )
 
@@ -22,6 +23,10 @@ const (
 	// secondaryIDsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
 	secondaryIDsFlag = 0x20
 	wordBytes        = 8
+	// uuidTag exceeds every length of an ID, and takes one byte. The UUID has lowercase digits, as a UETR has.
+	uuidTag       = 127
+	uuidBytes     = uuidtext.PackedBytes
+	uuidTextBytes = uuidtext.GroupedBytes
 )
 
 // previousFields are what the next transaction or item of a frame refers to.
@@ -125,7 +130,8 @@ func (e *encoder) writeText(text []byte, previous *[]byte, mayPackUUID bool) {
 	}
 	*previous = text
 	if mayPackUUID && len(text) == uuidTextBytes && prefixBytes+suffixBytes < uuidTextBytes-uuidBytes+2 {
-		if packed, isUUID := packUUID(text); isUUID {
+		var packed [uuidBytes]byte
+		if form, isUUID := uuidtext.Pack(&packed, text); isUUID && form == 0 {
 			e.output = append(append(e.output, uuidTag), packed[:]...)
 			return
 		}
