@@ -87,6 +87,9 @@ type Rules struct {
 	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
 	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
 	HasItemKinds bool
+	// HasSectionParts is set if the state root commits to the deltas and the page hashes by ranges of pages, so that
+	// the proof of a balance stays small. The deltas then have an entry count for each balance, and snapshots pack pages.
+	HasSectionParts bool
 	// HasIncarnations is set if the state lists the process of each validator that may approve (rules 11 to 14).
 	// A request for a registration is valid for IncarnationRequestBlocks, which is below MinIDRetentionBlocks.
 	// IncarnationBurst and IncarnationIntervalBlocks are a token bucket on one validator's registrations.
@@ -275,6 +278,7 @@ func buildProtocolRules() []Rules {
 	version5.MaxBlockBytes = MaxBlockBytesLimit
 	version5.HasGrowingWindows = true
 	version5.HasItemKinds = true
+	version5.HasSectionParts = true
 	version5.MinClientVersion = 5
 	version5.ChecksForgottenIDs = false
 	version5.HasKeepers = true

@@ -13,12 +13,14 @@ func (l *Ledger) GetBalanceProof(selectors ...types.AccountSelector) *stateproof
 		return nil
 	}
 	pages.UndoDeltas(laterDeltas)
-	proof := &stateproof.BalanceProof{Height: parent.height + 1, Manifest: codec.Encode(parent), Registry: parent.registrySection.data, Pages: pages.Data}
-	for stripe := range stripeCount {
-		proof.Deltas[stripe] = parent.deltas[stripe].data
+	proof := &stateproof.BalanceProof{
+		Height: parent.height + 1, Manifest: codec.Encode(parent), Registry: parent.registrySection.data, Pages: pages.Data,
 	}
-	for _, pageIndex := range pages.Indexes {
-		proof.Stripes[pageIndex%stripeCount] = parent.encodedStripes[pageIndex%stripeCount]
+	for stripe := range uint32(stripeCount) {
+		proof.Deltas[stripe] = parent.deltas[stripe].buildExcerpt(pages.Indexes)
+		if pageIndexes := stateproof.ListStripePages(pages.Indexes, stripe); len(pageIndexes) > 0 {
+			proof.Stripes[stripe] = parent.stripes[stripe].buildExcerpt(pageIndexes)
+		}
 	}
 	return proof
 }
@@ -35,13 +37,13 @@ func (l *Ledger) copyPages(selectors []types.AccountSelector) (parent *state, pa
 		selections[index] = stateproof.SelectValues(selector, parent.registry.FindMember(selector.Member).getAccountLayout())
 	}
 	pages.Indexes = stateproof.ListPageIndexes(selections...)
-	pages.Data = make([]byte, 0, len(pages.Indexes)*len(zeroPage))
+	pages.Data = make([]byte, 0, len(pages.Indexes)*stateproof.PageBytes)
 	for _, pageIndex := range pages.Indexes {
 		pages.Data = append(pages.Data, l.balances.getPage(pageIndex)[:]...)
 	}
 	// Commit sets parent before it replaces head.
 	if parent != l.head && l.unflushed == nil {
-		laterDeltas = l.flushedDeltas
+		laterDeltas = l.balances.lastFlush.deltas
 	}
 	return parent, pages, laterDeltas
 }

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -89,8 +90,26 @@ func TestBalanceProofVerifiesInEachVersion(t *testing.T) {
 	}
 }
 
+// newVersionChain returns a chain of two members that stays in version.
+func newVersionChain(version types.ProtocolVersion, accountsPerMember uint32) *testchain.Chain {
+	return testchain.New(testnet.New(testnet.Config{
+		Stakes: []uint64{1, 1}, AccountsPerMember: accountsPerMember, Edit: func(g *types.Genesis) { g.Version = uint32(version) },
+	}))
+}
+
+// runWithEachLayout calls test for the last version without Rules.HasSectionParts, and for the current one.
+func runWithEachLayout(t *testing.T, test func(*testing.T, types.ProtocolVersion)) {
+	for _, version := range []types.ProtocolVersion{4, types.MaxProtocolVersion()} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
+	}
+}
+
 func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
-	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
+	runWithEachLayout(t, changeEveryProofByte)
+}
+
+func changeEveryProofByte(t *testing.T, version types.ProtocolVersion) {
+	chain := newVersionChain(version, 1)
 	appendScatteredTransfers(chain, 20)
 	selector, root := types.SelectAccount(testnet.NewAccount(1, 0)), chain.Tip.Header.ParentStateRoot
 	encoded := codec.Encode(chain.Ledger.GetBalanceProof(selector))
@@ -114,13 +133,57 @@ func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
 }
 
 func TestBalanceProofRefusesAnOmittedPage(t *testing.T) {
-	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}}))
-	chain.AppendBlock()
-	selector := types.SelectAccount(testnet.NewAccount(1, 0))
-	proof := chain.Ledger.GetBalanceProof(selector)
-	// A stripe lists no page whose balances are all zero.
-	clear(proof.Pages)
-	clear(proof.Stripes[:])
-	_, err := proof.Verify(chain.Tip.Header.ParentStateRoot, selector)
-	assertEqual(t, "acceptance", err == nil, false)
+	runWithEachLayout(t, func(t *testing.T, version types.ProtocolVersion) {
+		chain := newVersionChain(version, 4)
+		chain.AppendBlock()
+		selector := types.SelectAccount(testnet.NewAccount(1, 0))
+		proof := chain.Ledger.GetBalanceProof(selector)
+		// A stripe lists no page whose balances are all zero.
+		clear(proof.Pages)
+		if clear(proof.Stripes[:]); version.Rules().HasSectionParts {
+			proof.Stripes[0] = stateproof.Directory(nil).BuildExcerpt(nil, nil)
+		}
+		_, err := proof.Verify(chain.Tip.Header.ParentStateRoot, selector)
+		assertEqual(t, "acceptance", err == nil, false)
+	})
+}
+
+func TestBalanceProofOmitsTheDeltasOfOtherPages(t *testing.T) {
+	const accountsPerMember, blockCount, transfersPerBlock = 100_000, 17, 1000
+	chain := newVersionChain(types.MaxProtocolVersion(), accountsPerMember)
+	for range blockCount {
+		appendScatteredBlock(chain, transfersPerBlock)
+	}
+	proof, deltaBytes := chain.Ledger.GetBalanceProof(types.SelectAccount(testnet.NewAccount(1, 7919))), 0
+	for _, excerpt := range proof.Deltas {
+		deltaBytes += len(excerpt)
+	}
+	// A transfer changes two balances and two entry counts.
+	if allBytes := stateproof.StripeCount * transfersPerBlock * 4 * stateproof.DeltaBytes; deltaBytes > allBytes/5 {
+		t.Fatalf("the proof has %d bytes of deltas, expected at most a fifth of %d", deltaBytes, allBytes)
+	}
+	assertProofMatchesEntries(t, chain)
+}
+
+// The 16 blocks after the upgrade have a state with sections from both versions.
+func TestProofsAndSnapshotsSpanTheUpgradeToSectionParts(t *testing.T) {
+	chain := newVersionChain(4, 70_000)
+	appendScatteredTransfers(chain, 20)
+	restored := restoreCopy(t, chain.Network, chain.Ledger)
+	for validator := range types.NodeID(2) {
+		signal := types.NewVersionSignal(validator, 5, chain.Tip.Header.Height)
+		f := fixture{Chain: chain, t: t}
+		f.assertOutcomes(f.signAs(testnet.FormatMemberName(int(validator)), chain.TransportKeys[validator], signal), settled)
+	}
+	for range stateproof.StripeCount + 1 {
+		appendScatteredTransfers(chain, 1)
+		assertEqual(t, "version", chain.Tip.Header.Rules().Version, 5)
+		assertProofMatchesEntries(t, chain)
+		restoreCopy(t, chain.Network, chain.Ledger)
+	}
+	for _, finalized := range chain.Blocks[restored.Registry().Height:] {
+		execution, _, err := testchain.ExecuteBlock(restored, nil, finalized.Block.Header.Slot, finalized.Block, false)
+		assertError(t, restored.Commit(testnet.Must(execution, err)), nil)
+	}
+	assertEqual(t, "state root of the restored ledger", restored.Snapshot().Root, chain.Ledger.Snapshot().Root)
 }

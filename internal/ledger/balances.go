@@ -7,24 +7,25 @@ import (
 
 	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/format/stateproof"
-	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
 
 const (
 	balancesPerPage = stateproof.ValuesPerPage
 	stripeCount     = stateproof.StripeCount
-	firstCountPage  = stateproof.FirstCountIndex / balancesPerPage
+	firstCountPage  = stateproof.FirstCountPage
+	// pagesPerChunk keeps the list of chunks in the processor's cache, and the state of a small network small.
+	pagesPerChunk = 16
 )
 
-// page holds big-endian balances or entry counts, so that it is hashed and written as it is.
+// page holds big-endian balances or entry counts, so that it is hashed as it is.
 type page [8 * balancesPerPage]byte
 
-var (
-	// zeroPage stands in for every page that was never written.
-	zeroPage     page
-	zeroPageHash = stateproof.ZeroPageHash
-)
+// chunk is the unit of allocation.
+type chunk [pagesPerChunk]page
+
+// zeroChunk stands in for every chunk that was never written.
+var zeroChunk chunk
 
 // locateBalance returns the address of a balance. Indexing p instead would check it
 // for nil by loading its first byte, which is a second cache miss per access.
@@ -40,53 +41,94 @@ func (p *page) addDelta(index uint32, delta uint64) {
 	binary.BigEndian.PutUint64(p.locateBalance(index)[:], p.getBalance(index)+delta)
 }
 
-type pageFlags struct {
-	// isWritable is false for zeroPage, and for a page that a Snapshot shares.
-	isWritable bool
-	isHashed   bool
+// getPage returns the page at offset in the array of c. Like locateBalance, it loads nothing.
+func (c *chunk) getPage(offset uint32) *page {
+	return (*page)(unsafe.Add(unsafe.Pointer(c), offset%pagesPerChunk*stateproof.PageBytes))
 }
 
-// pageArray is a dense array of values, in copy-on-write pages.
+// pageArray is a dense array of values. Its pages have the indexes from firstPage on.
 type pageArray struct {
-	pages  []*page
-	flags  []pageFlags
-	hashes []types.Hash
+	firstPage uint32
+	chunks    []*chunk
+	// isHashed and hashes have one element per page.
+	isHashed []bool
+	hashes   []types.Hash
 }
+
+func (a *pageArray) countPages() uint32 { return uint32(len(a.isHashed)) }
 
 // growPages allocates capacity for valueCount values.
 func (a *pageArray) growPages(valueCount uint32) {
-	for uint64(len(a.pages))*balancesPerPage < uint64(valueCount) {
-		a.pages, a.flags, a.hashes = append(a.pages, &zeroPage), append(a.flags, pageFlags{}), append(a.hashes, types.Hash{})
+	if pageCount := int((uint64(valueCount) + balancesPerPage - 1) / balancesPerPage); pageCount > len(a.isHashed) {
+		a.isHashed = append(a.isHashed, make([]bool, pageCount-len(a.isHashed))...)
+		a.hashes = append(a.hashes, make([]types.Hash, pageCount-len(a.hashes))...)
 	}
+	for len(a.chunks)*pagesPerChunk < len(a.isHashed) {
+		a.chunks = append(a.chunks, &zeroChunk)
+	}
+}
+
+// getPage returns a page of zeroChunk for accounts that only an uncommitted block has opened.
+func (a *pageArray) getPage(offset uint32) *page {
+	if int(offset/pagesPerChunk) < len(a.chunks) {
+		return a.chunks[offset/pagesPerChunk].getPage(offset)
+	}
+	return &zeroChunk[0]
+}
+
+func (a *pageArray) isAllocated(offset uint32) bool {
+	return offset < a.countPages() && a.chunks[offset/pagesPerChunk] != &zeroChunk
+}
+
+// editPage returns a page that the caller may change.
+func (a *pageArray) editPage(offset uint32) *page {
+	edited := &a.chunks[offset/pagesPerChunk]
+	if *edited == &zeroChunk {
+		*edited = new(chunk)
+	}
+	a.isHashed[offset] = false
+	return (*edited).getPage(offset)
+}
+
+// flushRecord has the deltas of one block that the table includes. A Snapshot undoes the records after its own.
+type flushRecord struct {
+	deltas deltaList
+	next   *flushRecord
 }
 
 // balanceTable has the committed balances. Its indexes from stateproof.FirstCountIndex on are those of entry counts.
 type balanceTable struct {
-	pageArray
-	entryCounts pageArray
-	hasher      batchsha.Hasher
+	// arrays are the balances and the entry counts.
+	arrays    [2]pageArray
+	lastFlush *flushRecord
+}
+
+func newBalanceTable() *balanceTable {
+	return &balanceTable{arrays: [2]pageArray{{}, {firstPage: firstCountPage}}, lastFlush: new(flushRecord)}
 }
 
 // grow allocates capacity for the indexes below balanceCount, and for their entry counts.
 func (t *balanceTable) grow(balanceCount uint32) {
-	t.growPages(balanceCount)
-	t.entryCounts.growPages(stateproof.MeasureCountArray(balanceCount))
+	t.arrays[0].growPages(balanceCount)
+	t.arrays[1].growPages(stateproof.MeasureCountArray(balanceCount))
 }
 
 // locatePage returns the array of a page, and the page's offset in it.
 func (t *balanceTable) locatePage(pageIndex uint32) (array *pageArray, offset uint32) {
 	if pageIndex >= firstCountPage {
-		return &t.entryCounts, pageIndex - firstCountPage
+		return &t.arrays[1], pageIndex - firstCountPage
 	}
-	return &t.pageArray, pageIndex
+	return &t.arrays[0], pageIndex
 }
 
-// getPage returns zeroPage for accounts that only an uncommitted block has opened.
 func (t *balanceTable) getPage(pageIndex uint32) *page {
-	if array, offset := t.locatePage(pageIndex); int(offset) < len(array.pages) {
-		return array.pages[offset]
-	}
-	return &zeroPage
+	array, offset := t.locatePage(pageIndex)
+	return array.getPage(offset)
+}
+
+func (t *balanceTable) editPage(pageIndex uint32) *page {
+	array, offset := t.locatePage(pageIndex)
+	return array.editPage(offset)
 }
 
 func (t *balanceTable) getBalance(index uint32) uint64 {
@@ -98,40 +140,36 @@ func (t *balanceTable) locateBalance(index uint32) *[8]byte {
 }
 
 func (t *balanceTable) addDelta(index uint32, delta uint64) {
-	array, offset := t.locatePage(index / balancesPerPage)
-	if !array.flags[offset].isWritable {
-		array.pages[offset] = (*page)(slices.Clone(array.pages[offset][:]))
-	}
-	array.flags[offset] = pageFlags{isWritable: true}
-	array.pages[offset].addDelta(index, delta)
+	t.editPage(index/balancesPerPage).addDelta(index, delta)
 }
 
-func (t *balanceTable) applyDeltas(deltas deltaList) {
+// applyBlock adds the deltas of the next block, which must not change afterwards.
+func (t *balanceTable) applyBlock(deltas deltaList) {
+	t.applyDeltas(deltas, 1)
+	t.lastFlush.next = &flushRecord{deltas: deltas}
+	t.lastFlush = t.lastFlush.next
+}
+
+// applyDeltas adds deltas multiplied by sign, which is 1 or -1.
+func (t *balanceTable) applyDeltas(deltas deltaList, sign int64) {
 	addresses := make(cacheline.Addresses, 0, prefetchItems)
-	for chunk := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
-		for position := range chunk.countRecords() {
-			index, _ := chunk.getRecord(position)
+	for group := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
+		for position := range group.countRecords() {
+			index, _ := group.getRecord(position)
 			addresses = cacheline.Append(addresses, t.locateBalance(index))
 		}
 		addresses = addresses.Prefetch()
-		for position := range chunk.countRecords() {
-			t.addDelta(chunk.getRecord(position))
+		for position := range group.countRecords() {
+			index, delta := group.getRecord(position)
+			t.addDelta(index, delta*uint64(sign))
 		}
 	}
-}
-
-// sharePages returns the pages, which later writes copy instead of changing.
-func (a *pageArray) sharePages() []*page {
-	for pageIndex := range a.flags {
-		a.flags[pageIndex].isWritable = false
-	}
-	return slices.Clone(a.pages)
 }
 
 // listArrays returns the arrays that the snapshot of a state with rules has, in order.
 func (t *balanceTable) listArrays(rules *types.Rules) []*pageArray {
 	if rules.CountsEntries {
-		return []*pageArray{&t.pageArray, &t.entryCounts}
+		return []*pageArray{&t.arrays[0], &t.arrays[1]}
 	}
-	return []*pageArray{&t.pageArray}
+	return []*pageArray{&t.arrays[0]}
 }

@@ -7,7 +7,11 @@ import (
 
 // countEntry records one debit or credit of the account at balanceIndex.
 func (o *overlay) countEntry(balanceIndex uint32) {
-	if countIndex, exists := stateproof.FindCountIndex(balanceIndex); exists {
+	switch countIndex, exists := stateproof.FindCountIndex(balanceIndex); {
+	case !exists:
+	case o.hasCountRecords:
+		o.addAtOffset(o.locateDelta(balanceIndex)+deltaBytes, 1)
+	default:
 		o.addDelta(countIndex, 1)
 	}
 }

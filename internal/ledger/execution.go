@@ -112,6 +112,7 @@ func (l *Ledger) sealState(e *Execution) (*state, error) {
 	if !e.isFinished {
 		return nil, fmt.Errorf("parent block %d is not finished", e.state.height)
 	}
+	e.state.adoptDeltas(e.overlay)
 	e.state.seal(l.balances, layers)
 	return e.state, nil
 }
@@ -124,7 +125,8 @@ func (e *Execution) allocateBuffers() {
 		itemCount = addHeadroom(len(block.viewIDs()))
 	}
 	parentDeltas := deltaList(e.base.deltas[e.base.height%stripeCount].data)
-	e.overlay = newOverlay(e.state.height, itemCount, addHeadroom(parentDeltas.countRecords()))
+	e.overlay = newOverlay(e.state.height, e.rules, itemCount, addHeadroom(parentDeltas.countRecords()), e.ledger.spare)
+	e.ledger.spare = nil
 	e.outcomes = new(merkle.Tree)
 }
 
@@ -245,7 +247,6 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 
 func (e *Execution) finishState() error {
 	s, registry := e.state, e.state.registry
-	s.deltas[s.height%stripeCount] = section{data: e.overlay.deltas}
 	if len(e.overlay.ids) > 0 {
 		s.ids.appendBlock(&idBlock{height: s.height, slot: s.slot, digests: section{data: viewIDBytes(e.overlay.ids)}})
 	}

@@ -43,8 +43,11 @@ type hashTable struct {
 	count int
 }
 
-func newHashTable(slotCount int) hashTable {
-	slots := make([]uint64, max(slotCount, minTableSlots))
+func newHashTable(slotCount int) hashTable { return reuseHashTable(hashTable{}, slotCount) }
+
+// reuseHashTable returns an empty table, which may have the memory of spare.
+func reuseHashTable(spare hashTable, slotCount int) hashTable {
+	slots := reuseBuffer(spare.slots, max(slotCount, minTableSlots))
 	// A new page that is read before it is written faults twice, and flushes other cores' TLBs.
 	clear(slots)
 	return hashTable{slots: slots}

@@ -11,6 +11,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/crypto/merkle"
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/types"
 )
 
@@ -71,15 +72,13 @@ type Ledger struct {
 	signingPrefix []byte
 	readHistory   HistoryReader
 
-	// mutex guards head through flushedDeltas. The executing goroutine is their
+	// mutex guards head through unflushed. The executing goroutine is their
 	// only writer, so it reads them without locking.
 	mutex    sync.RWMutex
 	head     *state
 	balances *balanceTable
 	// unflushed holds the changes of head that balances and ids lack, or is nil.
 	unflushed *overlay
-	// flushedDeltas are those of the last block that balances includes.
-	flushedDeltas deltaList
 	// registry is that of head. Its readers never wait for a flush.
 	registry atomic.Pointer[Registry]
 	// parent is the sealed state before head, or nil.
@@ -88,7 +87,9 @@ type Ledger struct {
 	ids *idIndex
 	// headExecution is the Execution that produced head, or nil.
 	headExecution *Execution
-	scratch       scratch
+	// spare is nil, or a flushed overlay whose buffers the next block can use.
+	spare   *overlay
+	scratch scratch
 }
 
 // New is Open for a genesis without a predecessor, and for a ledger without stored blocks.
@@ -168,10 +169,17 @@ func (l *Ledger) flush() {
 	if l.unflushed == nil {
 		return
 	}
+	parallel.Run(len(l.unflushed.ids) >= minParallelItems, l.flushDeltas, func() { l.ids.advance(l.head.ids, l.head.height) })
+}
+
+// minParallelItems is the size of a block from which its flush uses several cores.
+const minParallelItems = 4096
+
+func (l *Ledger) flushDeltas() {
+	deltas := l.head.adoptDeltas(l.unflushed)
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.balances.grow(l.head.registry.balanceCount)
-	l.balances.applyDeltas(l.unflushed.deltas)
-	l.flushedDeltas, l.unflushed = l.unflushed.deltas, nil
-	l.mutex.Unlock()
-	l.ids.advance(l.head.ids, l.head.height)
+	l.balances.applyBlock(deltas)
+	l.spare, l.unflushed = l.unflushed, nil
 }

@@ -25,7 +25,11 @@ func (d deltaList) getRecord(position int) (index uint32, delta uint64) {
 // overlay holds one block's changes to balances and IDs until they are flushed.
 type overlay struct {
 	height uint64
-	deltas deltaList
+	// hasCountRecords is set if the record of each balance is followed by that of its entry count.
+	hasCountRecords bool
+	// isAdopted is set once the block's state has a copy of deltas.
+	isAdopted bool
+	deltas    deltaList
 	// deltaOffsets maps a hashed balance index to the offset of its difference.
 	deltaOffsets hashTable
 	// ids has one digest per item, and idPositions maps each to an index in ids. The digest of an unused
@@ -34,15 +38,29 @@ type overlay struct {
 	idPositions hashTable
 }
 
-// newOverlay returns an overlay that holds the expected counts without growing.
-func newOverlay(height uint64, expectedItems, expectedDeltas int) *overlay {
-	return &overlay{
-		height:       height,
-		deltas:       make(deltaList, 0, expectedDeltas*deltaBytes),
-		deltaOffsets: newHashTable(2 * expectedDeltas),
-		ids:          make([]types.IDDigest, 0, expectedItems),
-		idPositions:  newHashTable(2 * expectedItems),
+// newOverlay returns an overlay that holds the expected counts without growing. It takes the buffers of spare,
+// unless that is nil.
+func newOverlay(height uint64, rules *types.Rules, expectedItems, expectedDeltas int, spare *overlay) *overlay {
+	o := &overlay{height: height, hasCountRecords: rules.HasSectionParts, ids: make([]types.IDDigest, 0, expectedItems)}
+	if spare == nil {
+		spare = new(overlay)
 	}
+	slotsPerDelta := 2
+	if o.hasCountRecords {
+		slotsPerDelta = 1
+	}
+	o.deltas = reuseBuffer(spare.deltas, expectedDeltas*deltaBytes)[:0]
+	o.deltaOffsets = reuseHashTable(spare.deltaOffsets, slotsPerDelta*expectedDeltas)
+	o.idPositions = reuseHashTable(spare.idPositions, 2*expectedItems)
+	return o
+}
+
+// reuseBuffer returns length elements with unspecified content, in buffer unless its capacity is too small or large.
+func reuseBuffer[T any](buffer []T, length int) []T {
+	if length <= cap(buffer) && cap(buffer) <= 4*length {
+		return buffer[:length]
+	}
+	return make([]T, length, length+length/8)
 }
 
 func (o *overlay) getDelta(index uint32) uint64 {
@@ -61,16 +79,30 @@ func (o *overlay) appendDeltaAddress(addresses cacheline.Addresses, index uint32
 	return cacheline.Append(addresses, &o.deltas[uint32(o.deltaOffsets.slots[o.deltaOffsets.getFirstSlot(hashBalanceIndex(index))])])
 }
 
-func (o *overlay) addDelta(index uint32, delta uint64) {
+func (o *overlay) addDelta(index uint32, delta uint64) { o.addAtOffset(o.locateDelta(index), delta) }
+
+// locateDelta returns the offset of the difference of index. It appends its record unless the block has one.
+func (o *overlay) locateDelta(index uint32) (offset uint32) {
 	o.deltaOffsets.reserveSlot()
 	key := hashBalanceIndex(index)
-	if slot := o.deltaOffsets.findSlot(key, nil); *slot == 0 {
+	slot := o.deltaOffsets.findSlot(key, nil)
+	if *slot == 0 {
 		o.deltaOffsets.setSlot(slot, key, uint32(len(o.deltas)+4))
-		o.deltas = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(o.deltas, index), delta)
-	} else {
-		field := o.deltas[uint32(*slot):]
-		binary.BigEndian.PutUint64(field, binary.BigEndian.Uint64(field)+delta)
+		o.appendRecord(index)
+		if countIndex, exists := stateproof.FindCountIndex(index); exists && o.hasCountRecords {
+			o.appendRecord(countIndex)
+		}
 	}
+	return uint32(*slot)
+}
+
+func (o *overlay) appendRecord(index uint32) {
+	o.deltas = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(o.deltas, index), 0)
+}
+
+func (o *overlay) addAtOffset(offset uint32, delta uint64) {
+	field := o.deltas[offset:]
+	binary.BigEndian.PutUint64(field, binary.BigEndian.Uint64(field)+delta)
 }
 
 func (o *overlay) findIDSlot(item *preparedItem) *uint64 {

@@ -2,26 +2,30 @@ package ledger
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/parallel"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 
-// A snapshot is snapshotMagic, the manifest with a 32-bit length, the sections, and
-// for each page of balances and then of entry counts either a 0 byte if it is all zero or a 1 byte and its contents.
-// Everything after the manifest has its size and hash in a part before it.
+// A snapshot is its magic, the manifest with a 32-bit length, the sections, and the pages of balances and then of
+// entry counts. Everything after the manifest has its size and hash in a part before it.
 const (
-	snapshotMagic = "marrow-snapshot/2\n"
+	snapshotMagic = "marrow-snapshot/3\n"
+	// unpackedSnapshotMagic is that of a state without Rules.HasSectionParts.
+	unpackedSnapshotMagic = "marrow-snapshot/2\n"
 	// unversionedSnapshotMagic precedes a manifest without a protocol version.
 	unversionedSnapshotMagic = "marrow-snapshot/1\n"
 	maxManifestBytes         = 4 << 20
 	maxSnapshotIOBytes       = 256 << 10
 	manifestLengthBytes      = 4
+	sectionsPerTask          = 32
 	// Below minSharedSectionBytes, a block's IDs cost less to write again than to refer to.
 	minSharedSectionBytes = 1 << 10
 )
@@ -36,18 +40,37 @@ type Snapshot struct {
 	Root types.Hash
 
 	state *state
-	pages []*page
+	// balances with the blocks after lastFlush undone are those of state. mutex guards them.
+	balances  *balanceTable
+	lastFlush *flushRecord
+	mutex     *sync.RWMutex
+	// pageCounts has one element for each of listArrays.
+	pageCounts []uint32
 }
 
-// Snapshot returns the committed state. It copies no balances or IDs.
+// Snapshot returns the committed state. It copies no balances or IDs. It keeps the deltas of all later blocks
+// in memory for as long as it is reachable.
 func (l *Ledger) Snapshot() *Snapshot {
 	l.flush()
 	l.head.seal(l.balances, nil)
-	snapshot := &Snapshot{Height: l.head.height, Root: l.head.root, state: l.head}
+	snapshot := &Snapshot{
+		Height: l.head.height, Root: l.head.root, state: l.head,
+		balances: l.balances, lastFlush: l.balances.lastFlush, mutex: &l.mutex,
+	}
 	for _, array := range l.balances.listArrays(l.head.registry.Rules()) {
-		snapshot.pages = append(snapshot.pages, array.sharePages()...)
+		snapshot.pageCounts = append(snapshot.pageCounts, array.countPages())
 	}
 	return snapshot
+}
+
+func (s *state) selectMagic() string {
+	switch rules := s.version.Rules(); {
+	case rules.HasSectionParts:
+		return snapshotMagic
+	case rules.HasVersionField:
+		return unpackedSnapshotMagic
+	}
+	return unversionedSnapshotMagic
 }
 
 // SectionWriter is a destination that can refer to the sections of earlier snapshots.
@@ -61,18 +84,15 @@ type SectionWriter interface {
 // WriteTo writes the same bytes on every node, except for the IDs that destination has
 // stored if it is a SectionWriter. It is safe on any goroutine.
 func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
-	writer := bufio.NewWriterSize(destination, min(maxSnapshotIOBytes, len(s.pages)*len(zeroPage)))
+	writer := bufio.NewWriterSize(destination, min(maxSnapshotIOBytes, int(s.pageCounts[0])*stateproof.PageBytes))
 	var acceptedBytes int64
 	writeBytes := func(data []byte) {
 		// A bufio.Writer keeps its first error, and Flush returns it.
 		count, _ := writer.Write(data)
 		acceptedBytes += int64(count)
 	}
-	manifest, magic := codec.Encode(s.state), snapshotMagic
-	if !s.state.version.Rules().HasVersionField {
-		magic = unversionedSnapshotMagic
-	}
-	writeBytes(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(manifest))))
+	manifest := codec.Encode(s.state)
+	writeBytes(binary.BigEndian.AppendUint32([]byte(s.state.selectMagic()), uint32(len(manifest))))
 	writeBytes(manifest)
 	for _, section := range s.state.listFixedSections() {
 		writeBytes(section.data)
@@ -93,13 +113,10 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 	for _, section := range s.state.registry.listSections() {
 		writeBytes(section.data)
 	}
-	zeroMarker, dataMarker := []byte{0}, []byte{1}
-	for _, page := range s.pages {
-		if *page == zeroPage {
-			writeBytes(zeroMarker)
-		} else {
-			writeBytes(dataMarker)
-			writeBytes(page[:])
+	rules, buffer := s.state.registry.Rules(), new([maxPackedPageBytes]byte)
+	for index, array := range s.balances.listArrays(rules) {
+		for p := range s.iteratePages(array, s.pageCounts[index]) {
+			writeBytes(encodePage(buffer, p, rules.HasSectionParts))
 		}
 	}
 	err := writer.Flush()
@@ -139,9 +156,10 @@ func readManifest(source io.Reader) (*state, error) {
 	}
 	// Decoding replaces a version that the manifest encodes.
 	s := &state{version: types.MinLiveProtocolVersion}
-	if magic := string(prefix[:len(snapshotMagic)]); magic == unversionedSnapshotMagic {
+	magic := string(prefix[:len(snapshotMagic)])
+	if magic == unversionedSnapshotMagic {
 		s.version = types.FirstProtocolVersion
-	} else if magic != snapshotMagic {
+	} else if magic != snapshotMagic && magic != unpackedSnapshotMagic {
 		return nil, fmt.Errorf("format is %q, expected %q", magic, snapshotMagic)
 	}
 	sizeBytes := int64(binary.BigEndian.Uint32(prefix[len(snapshotMagic):]))
@@ -155,7 +173,16 @@ func readManifest(source io.Reader) (*state, error) {
 	if int64(len(manifest)) < sizeBytes {
 		return nil, io.ErrUnexpectedEOF
 	}
-	return s, codec.Decode(manifest, s)
+	if err := codec.Decode(manifest, s); err != nil {
+		return nil, err
+	}
+	if s.version.CheckSupport() == nil && magic != s.selectMagic() {
+		return nil, fmt.Errorf("%w: format is %q, expected %q", ErrSnapshotMismatch, magic, s.selectMagic())
+	}
+	for stripe := range s.deltas {
+		s.deltas[stripe].layout = selectLayout(s.version.Rules(), &stateproof.DeltaRecords)
+	}
+	return s, nil
 }
 
 // readState reads and verifies everything before the pages.
@@ -179,71 +206,21 @@ func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
 	return s, readSections(source, s.registry.listSections())
 }
 
-// readSections reads the data of sections, whose sizes and hashes are verified.
+// readSections reads the data of sections, and verifies it against their sizes and hashes.
 func readSections(source io.Reader, sections []*section) error {
-	for index, section := range sections {
+	for _, section := range sections {
 		section.data = make([]byte, section.sizeBytes)
 		if _, err := io.ReadFull(source, section.data); err != nil {
 			return err
 		}
-		if sha256.Sum256(section.data) != section.hash {
-			return fmt.Errorf("%w: section %d has another hash", ErrSnapshotMismatch, index)
+	}
+	return parallel.CheckChunks(sections, sectionsPerTask, func(task []*section) error {
+		for _, section := range task {
+			expected := section.hash
+			if section.seal(); section.hash != expected {
+				return fmt.Errorf("%w: a section has the hash %v, expected %v", ErrSnapshotMismatch, section.hash, expected)
+			}
 		}
-	}
-	return nil
-}
-
-func readBalances(source io.Reader, registry *Registry) (*balanceTable, error) {
-	balances := new(balanceTable)
-	balances.grow(registry.balanceCount)
-	reader := bufio.NewReaderSize(source, min(maxSnapshotIOBytes, len(balances.pages)*len(zeroPage)))
-	for _, array := range balances.listArrays(registry.Rules()) {
-		if err := array.readPages(reader); err != nil {
-			return nil, err
-		}
-	}
-	switch _, err := reader.ReadByte(); {
-	case err == nil:
-		return nil, errors.New("data follows the last page")
-	case !errors.Is(err, io.EOF):
-		return nil, err
-	}
-	return balances, nil
-}
-
-func (a *pageArray) readPages(reader *bufio.Reader) error {
-	for pageIndex := range a.pages {
-		marker, err := reader.ReadByte()
-		if err == nil && marker == 1 {
-			a.pages[pageIndex], a.flags[pageIndex].isWritable = new(page), true
-			_, err = io.ReadFull(reader, a.pages[pageIndex][:])
-		} else if marker > 1 {
-			err = fmt.Errorf("marker is %d, expected 0 or 1", marker)
-		}
-		if err != nil {
-			return fmt.Errorf("page %d: %w", pageIndex, err)
-		}
-	}
-	return nil
-}
-
-// verifyBalances checks each stripe against its hash, after undoing the blocks
-// since that hash was taken. It sets encodedStripes.
-func (s *state) verifyBalances(balances *balanceTable) error {
-	for stripe := range uint32(stripeCount) {
-		hash, encoded := balances.hashStripe(stripe, s.listUndoAdjustments(stripe))
-		if hash != s.stripeHashes[stripe] {
-			return fmt.Errorf("%w: stripe %d of the balances has another hash", ErrSnapshotMismatch, stripe)
-		}
-		s.encodedStripes[stripe] = encoded
-	}
-	return nil
-}
-
-// listUndoAdjustments returns the adjustments that undo the blocks since stripe was hashed.
-func (s *state) listUndoAdjustments(stripe uint32) (adjustments []adjustment) {
-	for height := s.height; height > 0 && height%stripeCount != uint64(stripe); height-- {
-		adjustments = appendAdjustments(adjustments, s.deltas[height%stripeCount].data, stripe, -1)
-	}
-	return adjustments
+		return nil
+	})
 }

@@ -15,21 +15,29 @@ import (
 
 // appendScatteredTransfers appends blocks that touch accounts in many pages.
 func appendScatteredTransfers(chain *testchain.Chain, blockCount int) {
-	accountCount := chain.Genesis.Members[0].AccountCount
 	for range blockCount {
-		var transfers []types.Transfer
-		for index := range min(accountCount, 50) {
-			number := (uint32(chain.NextSlot())*50 + index) * 7919 % accountCount
-			transfers = append(transfers, types.Transfer{
-				ID: fmt.Sprint(chain.NextSlot(), index), From: testnet.NewAccount(0, number), To: testnet.NewAccount(1, number), Amount: 1,
-			})
-		}
-		chain.AppendBlock(chain.SignTransfers(0, chain.NextSlot(), transfers...))
+		appendScatteredBlock(chain, 50)
 	}
 }
 
+func appendScatteredBlock(chain *testchain.Chain, maxTransferCount uint32) {
+	accountCount := chain.Genesis.Members[0].AccountCount
+	var transfers []types.Transfer
+	for index := range min(accountCount, maxTransferCount) {
+		number := (uint32(chain.NextSlot())*maxTransferCount + index) * 7919 % accountCount
+		transfers = append(transfers, types.Transfer{
+			ID: fmt.Sprint(chain.NextSlot(), index), From: testnet.NewAccount(0, number), To: testnet.NewAccount(1, number), Amount: 1,
+		})
+	}
+	chain.AppendBlock(chain.SignTransfers(0, chain.NextSlot(), transfers...))
+}
+
 func TestSnapshotsAndReadsAreIsolatedFromLaterBlocks(t *testing.T) {
-	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 24_000}))
+	runWithEachLayout(t, readDuringLaterBlocks)
+}
+
+func readDuringLaterBlocks(t *testing.T, version types.ProtocolVersion) {
+	chain := newVersionChain(version, 40_000)
 	restored := testnet.Must(ledger.New(chain.Genesis, chain.Scheme))
 	for range 20 {
 		snapshot := chain.Ledger.Snapshot()
@@ -61,7 +69,11 @@ func TestDeferredLedgerTakesASnapshotOrElseTheGenesis(t *testing.T) {
 }
 
 func TestRestoreRefusesEveryChangedOrMissingByte(t *testing.T) {
-	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: 1}))
+	runWithEachLayout(t, changeEverySnapshotByte)
+}
+
+func changeEverySnapshotByte(t *testing.T, version types.ProtocolVersion) {
+	chain := newVersionChain(version, 1)
 	appendScatteredTransfers(chain, 19)
 	snapshot, target := chain.Ledger.Snapshot(), testnet.Must(ledger.New(chain.Genesis, chain.Scheme))
 	encoded := encodeSnapshot(snapshot)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 
@@ -16,6 +17,17 @@ type section struct {
 	data      []byte
 	sizeBytes uint32
 	hash      types.Hash
+	// layout is set for the records of pages under Rules.HasSectionParts. hash is then that of directory.
+	layout    *stateproof.RecordLayout
+	directory stateproof.Directory
+}
+
+// selectLayout returns the section.layout for records with layout.
+func selectLayout(rules *types.Rules, layout *stateproof.RecordLayout) *stateproof.RecordLayout {
+	if !rules.HasSectionParts {
+		return nil
+	}
+	return layout
 }
 
 // seal computes the commitment. It also drops spare capacity, since a section
@@ -24,7 +36,20 @@ func (s *section) seal() {
 	if cap(s.data) > len(s.data)+len(s.data)/8 {
 		s.data = bytes.Clone(s.data)
 	}
-	s.sizeBytes, s.hash = uint32(len(s.data)), sha256.Sum256(s.data)
+	preimage := s.data
+	if s.layout != nil {
+		s.directory = s.layout.BuildDirectory(s.data)
+		preimage = s.directory
+	}
+	s.sizeBytes, s.hash = uint32(len(s.data)), sha256.Sum256(preimage)
+}
+
+// buildExcerpt returns what a proof of the ascending pageIndexes needs of a paged section.
+func (s *section) buildExcerpt(pageIndexes []uint32) []byte {
+	if s.layout == nil {
+		return s.data
+	}
+	return s.directory.BuildExcerpt(s.data, pageIndexes)
 }
 
 func (s *section) code(c *codec.Coder) {
@@ -45,12 +70,9 @@ type state struct {
 	height, slot uint64
 	registry     *Registry
 	ids          idWindow
-	// stripeHashes[k] and deltas[k] belong to the latest height that is k modulo
-	// stripeCount, or to genesis.
-	stripeHashes [stripeCount]types.Hash
-	deltas       [stripeCount]section
-	// encodedStripes are the preimages of stripeHashes, which a BalanceProof needs.
-	encodedStripes [stripeCount][]byte
+	// stripes[k] and deltas[k] belong to the latest height that is k modulo stripeCount, or to genesis.
+	// A stripe has page hashes. The manifest omits its size, and a snapshot its data.
+	stripes, deltas [stripeCount]section
 
 	// The remaining fields, and the hashes of this height, are set by seal.
 	registrySection, participationSection section
@@ -67,7 +89,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.registrySection.code(c)
 	s.participationSection.code(c)
 	for stripe := range stripeCount {
-		s.stripeHashes[stripe].Code(c)
+		s.stripes[stripe].hash.Code(c)
 		s.deltas[stripe].code(c)
 	}
 	codec.SliceFunc(c, &s.ids.blocks, maxIDBlocks, func(block **idBlock) {
@@ -105,11 +127,11 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 		return
 	}
 	stripe := uint32(s.height % stripeCount)
-	var adjustments []adjustment
+	var stripeDeltas deltaList
 	for _, layer := range unflushed {
-		adjustments = appendAdjustments(adjustments, layer.deltas, stripe, 1)
+		stripeDeltas = appendStripeDeltas(stripeDeltas, layer.deltas, stripe)
 	}
-	s.stripeHashes[stripe], s.encodedStripes[stripe] = balances.hashStripe(stripe, adjustments)
+	s.sealStripe(stripe, balances.hashStripe(stripe, stripeDeltas))
 	s.deltas[stripe].seal()
 	if block := s.ids.findNewestBlock(s.height); block != nil {
 		block.digests.seal()
@@ -121,6 +143,40 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 	s.participationSection.data = codec.Append(make([]byte, 0, s.participationSection.sizeBytes), (*participationRecord)(s.registry))
 	s.participationSection.seal()
 	s.root = s.hashManifest()
+}
+
+func (s *state) sealStripe(stripe uint32, pageHashes []byte) {
+	s.stripes[stripe] = section{data: pageHashes, layout: selectLayout(s.version.Rules(), &stateproof.StripeRecords)}
+	s.stripes[stripe].seal()
+}
+
+// setDeltas sets the unsealed deltas of stripe to a copy of deltas, in the order of the state's version.
+func (s *state) setDeltas(stripe uint32, deltas deltaList) {
+	rules, copyDeltas := s.version.Rules(), bytes.Clone
+	if rules.HasSectionParts {
+		copyDeltas = stateproof.SortDeltas
+	}
+	s.deltas[stripe] = section{data: copyDeltas(deltas), layout: selectLayout(rules, &stateproof.DeltaRecords)}
+}
+
+// adoptDeltas returns the deltas of the state's own block, which are in changes. It copies them once, after
+// Finish, because that precedes a vote.
+func (s *state) adoptDeltas(changes *overlay) deltaList {
+	stripe := uint32(s.height % stripeCount)
+	if !changes.isAdopted {
+		s.setDeltas(stripe, changes.deltas)
+		changes.isAdopted = true
+	}
+	return s.deltas[stripe].data
+}
+
+// divideSections converts the stripes and deltas of earlier blocks at the start of Rules.HasSectionParts.
+func (s *state) divideSections() {
+	for stripe := range uint32(stripeCount) {
+		s.sealStripe(stripe, s.stripes[stripe].data)
+		s.setDeltas(stripe, s.deltas[stripe].data)
+		s.deltas[stripe].seal()
+	}
 }
 
 // beginChild returns the unsealed state from which the block in slot starts.
@@ -144,6 +200,9 @@ func (s *state) beginChild(version types.ProtocolVersion, slot uint64, genesis *
 	}
 	if version.Rules().HasIncarnations && !s.version.Rules().HasIncarnations {
 		registry.Parameters.MassRestartPercent = types.DefaultMassRestartPercent
+	}
+	if version.Rules().HasSectionParts && !s.version.Rules().HasSectionParts {
+		child.divideSections()
 	}
 	child.ids.dropExpired(version.Rules(), child.height, slot, genesis.SlotDuration())
 	return &child
@@ -181,7 +240,8 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	}
 	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry}
 	for stripe := range uint32(stripeCount) {
-		s.stripeHashes[stripe], s.encodedStripes[stripe] = balances.hashStripe(stripe, nil)
+		s.sealStripe(stripe, balances.hashStripe(stripe, nil))
+		s.setDeltas(stripe, nil)
 		s.deltas[stripe].seal()
 	}
 	return s

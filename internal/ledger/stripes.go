@@ -1,80 +1,92 @@
 package ledger
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"sync"
 
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/internal/ledger/batchsha"
 	"marlowe.example/marrow/types"
 )
 
-// adjustment is a difference between the table and the balances to be hashed.
-type adjustment struct {
-	index uint32
-	delta uint64
-}
+// pagesPerTask is the number of pages that one core hashes at a time.
+const pagesPerTask = 512
 
-// appendAdjustments appends the records of deltas that are in stripe, each
-// multiplied by sign, which is 1 or -1.
-func appendAdjustments(adjustments []adjustment, deltas deltaList, stripe uint32, sign int64) []adjustment {
-	for position := range deltas.countRecords() {
-		if index, delta := deltas.getRecord(position); index/balancesPerPage%stripeCount == stripe {
-			adjustments = append(adjustments, adjustment{index, delta * uint64(sign)})
+// pageHashers has *batchsha.Hasher values.
+var pageHashers = sync.Pool{New: func() any { return new(batchsha.Hasher) }}
+
+// appendStripeDeltas appends the records of deltas that are in stripe.
+func appendStripeDeltas(selected, deltas deltaList, stripe uint32) deltaList {
+	for start := 0; start < len(deltas); start += deltaBytes {
+		if binary.BigEndian.Uint32(deltas[start:])/balancesPerPage%stripeCount == stripe {
+			selected = append(selected, deltas[start:][:deltaBytes]...)
 		}
 	}
-	return adjustments
+	return selected
 }
 
 // stripePage is a page that may be nonzero once its adjustments are applied.
 type stripePage struct {
-	index       uint32
-	adjustments []adjustment
+	index uint32
+	// Each of adjustments is the index of a value, and then the position of its record, in 32 bits each.
+	adjustments []uint64
 	hash        types.Hash
 }
 
-// hashStripe hashes the nonzero pages of stripe as if adjustments were applied. It also returns the preimage.
-func (t *balanceTable) hashStripe(stripe uint32, adjustments []adjustment) (types.Hash, []byte) {
-	pages := t.listStripePages(stripe, adjustments)
+// hashStripe returns the indexes and hashes of the nonzero pages of stripe, as if deltas, which are all in
+// that stripe, were applied.
+func (t *balanceTable) hashStripe(stripe uint32, deltas deltaList) []byte {
+	pages := t.listStripePages(stripe, deltas)
 	var unhashed []*stripePage
 	for position := range pages {
 		p := &pages[position]
-		if array, offset := t.locatePage(p.index); len(p.adjustments) == 0 && array.flags[offset].isHashed {
+		if array, offset := t.locatePage(p.index); len(p.adjustments) == 0 && array.isHashed[offset] {
 			p.hash = array.hashes[offset]
 		} else {
 			unhashed = append(unhashed, p)
 		}
 	}
-	for group := range slices.Chunk(unhashed, batchsha.LaneCount) {
-		t.hashPages(group)
-	}
-	message := make([]byte, 0, len(pages)*stateproof.StripeRecordBytes)
-	for _, p := range pages {
-		if p.hash != zeroPageHash {
-			message = append(binary.BigEndian.AppendUint32(message, p.index), p.hash[:]...)
+	parallel.ForChunks(unhashed, pagesPerTask, func(task []*stripePage) {
+		hasher := pageHashers.Get().(*batchsha.Hasher)
+		defer pageHashers.Put(hasher)
+		for group := range slices.Chunk(task, batchsha.LaneCount) {
+			t.hashPages(hasher, group, deltas)
+		}
+	})
+	records := make([]byte, 0, len(pages)*stateproof.StripeRecordBytes)
+	for position := range pages {
+		if p := &pages[position]; p.hash != stateproof.ZeroPageHash {
+			records = append(binary.BigEndian.AppendUint32(records, p.index), p.hash[:]...)
 		}
 	}
-	return sha256.Sum256(message), message
+	return records
 }
 
-func (t *balanceTable) listStripePages(stripe uint32, adjustments []adjustment) []stripePage {
-	slices.SortFunc(adjustments, func(left, right adjustment) int { return cmp.Compare(left.index, right.index) })
-	firstCount, _ := slices.BinarySearchFunc(adjustments, uint32(stateproof.FirstCountIndex), func(a adjustment, index uint32) int { return cmp.Compare(a.index, index) })
-	pages := t.appendStripePages(nil, stripe, len(t.pages), adjustments[:firstCount])
-	return t.appendStripePages(pages, firstCountPage+stripe, firstCountPage+len(t.entryCounts.pages), adjustments[firstCount:])
+func (t *balanceTable) listStripePages(stripe uint32, deltas deltaList) []stripePage {
+	adjustments := make([]uint64, deltas.countRecords())
+	for position := range adjustments {
+		index, _ := deltas.getRecord(position)
+		adjustments[position] = uint64(index)<<32 | uint64(position)
+	}
+	slices.Sort(adjustments)
+	firstCount, _ := slices.BinarySearch(adjustments, stateproof.FirstCountIndex<<32)
+	pages := make([]stripePage, 0, 2*t.arrays[0].countPages()/stripeCount)
+	pages = t.arrays[0].appendStripePages(pages, stripe, adjustments[:firstCount])
+	return t.arrays[1].appendStripePages(pages, stripe, adjustments[firstCount:])
 }
 
-// appendStripePages appends the pages of the stripe of firstPage that precede endPage or have one of the ascending adjustments.
-func (t *balanceTable) appendStripePages(pages []stripePage, firstPage uint32, endPage int, adjustments []adjustment) []stripePage {
-	for pageIndex := firstPage; int(pageIndex) < endPage || len(adjustments) > 0; pageIndex += stripeCount {
+// appendStripePages appends the pages of stripe that are allocated or have one of the ascending adjustments.
+func (a *pageArray) appendStripePages(pages []stripePage, stripe uint32, adjustments []uint64) []stripePage {
+	for offset := stripe; offset < a.countPages() || len(adjustments) > 0; offset += stripeCount {
 		count := 0
-		for count < len(adjustments) && adjustments[count].index/balancesPerPage == pageIndex {
+		for count < len(adjustments) && uint32(adjustments[count]>>32)/balancesPerPage == a.firstPage+offset {
 			count++
 		}
-		if count > 0 || t.getPage(pageIndex) != &zeroPage {
-			pages = append(pages, stripePage{index: pageIndex, adjustments: adjustments[:count]})
+		if count > 0 || a.isAllocated(offset) {
+			pages = append(pages, stripePage{index: a.firstPage + offset, adjustments: adjustments[:count]})
 		}
 		adjustments = adjustments[count:]
 	}
@@ -82,21 +94,45 @@ func (t *balanceTable) appendStripePages(pages []stripePage, firstPage uint32, e
 }
 
 // hashPages sets the hash of each page in group, and caches those without adjustments.
-func (t *balanceTable) hashPages(group []*stripePage) {
+func (t *balanceTable) hashPages(hasher *batchsha.Hasher, group []*stripePage, deltas deltaList) {
 	for _, p := range group {
-		t.hasher.Add(func(buffer []byte) []byte {
+		hasher.Add(func(buffer []byte) []byte {
 			extended := append(buffer, t.getPage(p.index)[:]...)
-			for _, change := range p.adjustments {
-				(*page)(extended[len(buffer):]).addDelta(change.index, change.delta)
+			for _, adjustment := range p.adjustments {
+				(*page)(extended[len(buffer):]).addDelta(deltas.getRecord(int(uint32(adjustment))))
 			}
 			return extended
 		})
 	}
-	for position, hash := range t.hasher.AppendDigests(make([][32]byte, 0, batchsha.LaneCount)) {
+	for position, hash := range hasher.AppendDigests(make([][32]byte, 0, batchsha.LaneCount)) {
 		p := group[position]
 		if p.hash = hash; len(p.adjustments) == 0 {
 			array, offset := t.locatePage(p.index)
-			array.hashes[offset], array.flags[offset].isHashed = hash, true
+			array.hashes[offset], array.isHashed[offset] = hash, true
 		}
 	}
+}
+
+// verifyBalances checks each stripe against its hash, while the blocks since that hash are undone.
+// It sets the records of the stripes. No other goroutine may use balances.
+func (s *state) verifyBalances(balances *balanceTable) error {
+	// The stripe of age n needs the deltas of the n newest blocks.
+	var laterDeltas [stripeCount]deltaList
+	for age := range uint64(stripeCount) {
+		stripe := uint32((s.height - age) % stripeCount)
+		expected := s.stripes[stripe].hash
+		balances.applyDeltas(laterDeltas[stripe], -1)
+		s.sealStripe(stripe, balances.hashStripe(stripe, nil))
+		balances.applyDeltas(laterDeltas[stripe], 1)
+		if s.stripes[stripe].hash != expected {
+			return fmt.Errorf("%w: stripe %d of the balances has another hash", ErrSnapshotMismatch, stripe)
+		}
+		laterDeltas[stripe] = nil
+		for deltas := s.deltas[stripe].data; len(deltas) > 0; deltas = deltas[deltaBytes:] {
+			if other := binary.BigEndian.Uint32(deltas) / balancesPerPage % stripeCount; (s.height-uint64(other))%stripeCount > age {
+				laterDeltas[other] = append(laterDeltas[other], deltas[:deltaBytes]...)
+			}
+		}
+	}
+	return nil
 }

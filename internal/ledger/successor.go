@@ -206,7 +206,7 @@ func readSuccessorBalances(genesis *types.Genesis, genesisFiles fs.FS) (*balance
 }
 
 func buildFoundingBalances(genesis *types.Genesis) *balanceTable {
-	balances, endIndex := new(balanceTable), uint32(0)
+	balances, endIndex := newBalanceTable(), uint32(0)
 	for _, member := range genesis.ListMembers() {
 		firstIndex := endIndex
 		endIndex += member.AccountCount
@@ -226,7 +226,7 @@ func decodeBalances(genesis *types.Genesis, input io.Reader) (*balanceTable, err
 	if prefix, _ := reader.ReadSlice('\n'); string(prefix) != balancesFilePrefix {
 		return nil, fmt.Errorf("file starts with %.32q, expected %q", prefix, balancesFilePrefix)
 	}
-	balances, index := new(balanceTable), uint32(0)
+	balances, index := newBalanceTable(), uint32(0)
 	for _, member := range genesis.ListMembers() {
 		remaining, endIndex := member.Balance+uint64(member.AccountCount-1)*member.OtherBalance, index+member.AccountCount
 		for balances.grow(endIndex); index < endIndex; index++ {

@@ -12,8 +12,9 @@ import (
 
 // The state is an array of 64-bit values: the balances from index 0, and the entry counts from FirstCountIndex.
 const (
-	ValuesPerPage = 512
-	PageBytes     = 8 * ValuesPerPage
+	ValuesPerPage  = 1 << valueIndexBits
+	valueIndexBits = 9
+	PageBytes      = 8 * ValuesPerPage
 	// StripeCount is the number of blocks over which hashing all pages is spread. Page p belongs to stripe p % StripeCount.
 	StripeCount = 16
 	// StripeRecordBytes is the size of a page's index and hash in an encoded stripe.
@@ -22,6 +23,7 @@ const (
 	DeltaBytes = 4 + 8
 	// FirstCountIndex exceeds every balance index. The counts of all deposits precede those of the accounts.
 	FirstCountIndex        = 3 << 30
+	FirstCountPage         = FirstCountIndex / ValuesPerPage
 	firstAccountCountIndex = FirstCountIndex + types.MaxValidators
 	maxCountedAccounts     = 1<<32 - firstAccountCountIndex
 )

@@ -19,9 +19,9 @@ type BalanceProof struct {
 	// Height is that of the block whose ParentStateRoot is the root.
 	Height             uint64
 	Manifest, Registry []byte
-	Deltas             [StripeCount][]byte
-	// Stripes has the preimage of each stripe hash that covers one of Pages.
-	Stripes [StripeCount][]byte
+	// Stripes has the page hashes of each stripe that covers one of Pages. Under Rules.HasSectionParts, each
+	// of Deltas and Stripes is an excerpt for Pages.
+	Deltas, Stripes [StripeCount][]byte
 	// Pages concatenates the pages of ListPageIndexes.
 	Pages []byte
 }
@@ -65,12 +65,16 @@ func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelecto
 		selections[index] = SelectValues(selector, r.layoutsByMember[selector.Member])
 	}
 	pages := PageSubset{ListPageIndexes(selections...), p.Pages}
-	if err := p.verifyPages(m, pages); err != nil {
+	deltas, err := p.verifyPages(m, pages)
+	if err != nil {
 		return nil, err
 	}
 	results := make([]*ProvenBalances, len(selectors))
 	for index, selector := range selectors {
-		proven := &ProvenBalances{FirstHeight: m.height - min(m.height, StripeCount), LastHeight: m.height, selection: selections[index], pages: pages, deltas: &p.Deltas}
+		proven := &ProvenBalances{
+			FirstHeight: m.height - min(m.height, StripeCount), LastHeight: m.height,
+			selection: selections[index], pages: pages, deltas: deltas,
+		}
 		if selector.Member == types.DepositMember && uint64(selector.Number) < uint64(len(r.deposits)) {
 			proven.FirstHeight, proven.deposit = r.revision, &r.deposits[selector.Number]
 		}
@@ -79,38 +83,41 @@ func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelecto
 	return results, nil
 }
 
-// verifyPages rewinds a copy of pages block by block, and compares each page with its stripe at the height of that stripe's hash.
-func (p *BalanceProof) verifyPages(m *manifest, pages PageSubset) error {
+// verifyPages rewinds a copy of pages block by block, and compares each page with its stripe at the height of
+// that stripe's hash. It returns the deltas of those blocks, which include all for pages.
+func (p *BalanceProof) verifyPages(m *manifest, pages PageSubset) (*[StripeCount][]byte, error) {
 	if expectedBytes := len(pages.Indexes) * PageBytes; len(pages.Data) != expectedBytes {
-		return fmt.Errorf("the pages have %d bytes, expected %d", len(pages.Data), expectedBytes)
+		return nil, fmt.Errorf("the pages have %d bytes, expected %d", len(pages.Data), expectedBytes)
 	}
-	pages = pages.copyPages(pages.Indexes)
+	pages, deltas := pages.copyPages(pages.Indexes), new([StripeCount][]byte)
 	for age := range uint64(StripeCount) {
 		// A stripe that no block has hashed yet is that of the genesis, and has no deltas.
 		stripe := uint32((m.height - age) % StripeCount)
-		if err := verifyStripe(pages, stripe, p.Stripes[stripe], m.stripeHashes[stripe]); err != nil {
-			return err
+		err := verifyStripe(m, pages, stripe, p.Stripes[stripe])
+		if err != nil {
+			return nil, err
 		}
-		deltas := p.Deltas[stripe]
-		if sha256.Sum256(deltas) != m.deltaHashes[stripe] {
-			return fmt.Errorf("delta section %d does not match the state root", stripe)
+		deltas[stripe], err = verifyRecords(m.version.Rules(), p.Deltas[stripe], m.deltaHashes[stripe], pages.Indexes)
+		if err != nil {
+			return nil, fmt.Errorf("delta section %d: %w", stripe, err)
 		}
-		pages.UndoDeltas(deltas)
+		pages.UndoDeltas(deltas[stripe])
 	}
-	return nil
+	return deltas, nil
 }
 
 // verifyStripe checks the pages of stripe. It ignores encoded if there are none.
-func verifyStripe(pages PageSubset, stripe uint32, encoded []byte, stripeHash types.Hash) error {
-	pageIndexes := slices.DeleteFunc(slices.Clone(pages.Indexes), func(pageIndex uint32) bool { return pageIndex%StripeCount != stripe })
+func verifyStripe(m *manifest, pages PageSubset, stripe uint32, encoded []byte) error {
+	pageIndexes := ListStripePages(pages.Indexes, stripe)
 	if len(pageIndexes) == 0 {
 		return nil
 	}
-	if sha256.Sum256(encoded) != stripeHash {
-		return fmt.Errorf("stripe %d does not match the state root", stripe)
+	records, err := verifyRecords(m.version.Rules(), encoded, m.stripeHashes[stripe], pageIndexes)
+	if err != nil {
+		return fmt.Errorf("stripe %d: %w", stripe, err)
 	}
 	hashesByPage := map[uint32]types.Hash{}
-	for record := range slices.Chunk(encoded, StripeRecordBytes) {
+	for record := range slices.Chunk(records, StripeRecordBytes) {
 		hashesByPage[binary.BigEndian.Uint32(record)] = types.Hash(record[4:])
 	}
 	for _, pageIndex := range pageIndexes {
