@@ -170,11 +170,7 @@ func TestProofsAndSnapshotsSpanTheUpgradeToSectionParts(t *testing.T) {
 	chain := newVersionChain(4, 70_000)
 	appendScatteredTransfers(chain, 20)
 	restored := restoreCopy(t, chain.Network, chain.Ledger)
-	for validator := range types.NodeID(2) {
-		signal := types.NewVersionSignal(validator, 5, chain.Tip.Header.Height)
-		f := fixture{Chain: chain, t: t}
-		f.assertOutcomes(f.signAs(testnet.FormatMemberName(int(validator)), chain.TransportKeys[validator], signal), settled)
-	}
+	signalVersion(t, chain, 5)
 	for range stateproof.StripeCount + 1 {
 		appendScatteredTransfers(chain, 1)
 		assertEqual(t, "version", chain.Tip.Header.Rules().Version, 5)
@@ -186,4 +182,13 @@ func TestProofsAndSnapshotsSpanTheUpgradeToSectionParts(t *testing.T) {
 		assertError(t, restored.Commit(testnet.Must(execution, err)), nil)
 	}
 	assertEqual(t, "state root of the restored ledger", restored.Snapshot().Root, chain.Ledger.Snapshot().Root)
+}
+
+// signalVersion makes the next block of a newVersionChain have version.
+func signalVersion(t *testing.T, chain *testchain.Chain, version types.ProtocolVersion) {
+	f := fixture{Chain: chain, t: t}
+	for validator := range types.NodeID(2) {
+		signal := types.NewVersionSignal(validator, version, chain.Tip.Header.Height)
+		f.assertOutcomes(f.signAs(testnet.FormatMemberName(int(validator)), chain.TransportKeys[validator], signal), settled)
+	}
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"math/rand/v2"
 
@@ -13,7 +12,7 @@ import (
 const (
 	minTableSlots = 8
 	// typicalProbeCount covers most lookups of an absent key.
-	typicalProbeCount = 5
+	typicalProbeCount = 2
 )
 
 // hashSeeds keep a member from choosing IDs or accounts that collide in a table.
@@ -93,29 +92,22 @@ func (t *hashTable) setSlot(slot *uint64, key, value uint32) {
 
 func (t *hashTable) isFull() bool { return 4*t.count >= 3*len(t.slots) }
 
-// rebuild keeps the valueCount values from firstValue on, modulo 2^32, and moves them
-// to as many new slots as computeSlots returns for their count.
-func (t *hashTable) rebuild(firstValue, valueCount uint32, computeSlots func(liveCount int) int) {
-	previous, liveCount := t.slots, uint64(0)
-	for _, slot := range previous {
-		// Borrows replace branches, which would be unpredictable.
-		_, isUsed := bits.Sub64(0, slot, 0)
-		_, isInRange := bits.Sub64(uint64(uint32(slot)-firstValue), uint64(valueCount), 0)
-		previous[liveCount] = slot
-		liveCount += isUsed & isInRange
-	}
-	*t = newHashTable(computeSlots(int(liveCount)))
-	for _, slot := range previous[:liveCount] {
-		*t.findSlot(uint32(slot>>32), matchNothing) = slot
-	}
-	t.count = int(liveCount)
-}
-
 func matchNothing(uint32) bool { return false }
 
-// reserveSlot doubles the table if it is full. Values must be below math.MaxUint32.
+// reserveSlot doubles the table if it is full.
 func (t *hashTable) reserveSlot() {
 	if t.isFull() {
-		t.rebuild(0, math.MaxUint32, func(int) int { return 2 * len(t.slots) })
+		t.doubleSlots()
 	}
+}
+
+func (t *hashTable) doubleSlots() {
+	previous := *t
+	*t = newHashTable(2 * len(previous.slots))
+	for _, slot := range previous.slots {
+		if slot != 0 {
+			*t.findSlot(uint32(slot>>32), matchNothing) = slot
+		}
+	}
+	t.count = previous.count
 }

@@ -1,191 +1,118 @@
 package ledger
 
 import (
-	"slices"
-	"sort"
-	"time"
-	"unsafe"
-
-	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/types"
 )
 
 const (
 	idShardCount = 256
-	idBytes      = len(types.IDDigest{})
+	// A shard is sized for idsPerBucket, and resized when its review finds a load outside the next two
+	// values. Above maxIDsPerBucket it is resized at once.
+	idsPerBucket                                     = 6
+	minReviewedIDsPerBucket, maxReviewedIDsPerBucket = 2, 7
+	maxIDsPerBucket                                  = 9
+	// shardsPerReview bounds the resizing that one block does after the rate has changed.
+	shardsPerReview = 8
+	// maxForecastFactor bounds the memory that a short burst makes the index allocate.
+	maxForecastFactor = 4
+	// A shard is rebuilt long before the sequence numbers of its free entries recur, each at another age.
+	minRebuildAge, rebuildAgePerShard = 1 << 30, 1 << 22
+	// maxPendingIDs bounds the buffers of buildIDIndex.
+	maxPendingIDs = 1 << 23
+	// shardsPerTask is the number of shards that one core updates at a time.
+	shardsPerTask = 8
 )
 
-// idBlock holds the ID digests of one block's items.
-type idBlock struct {
-	height, slot uint64
-	digests      section
-	// firstSequence numbers the first digest, modulo 2^32. It is local to a process.
-	firstSequence uint32
-}
-
-// viewIDBytes and viewIDs convert without copying a block's megabytes of digests.
-func viewIDBytes(ids []types.IDDigest) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(ids))), len(ids)*idBytes)
-}
-
-func (b *idBlock) viewIDs() []types.IDDigest {
-	return unsafe.Slice((*types.IDDigest)(b.digests.data), len(b.digests.data)/idBytes)
-}
-
-// idWindow is the immutable list of the IDs that one state remembers.
-type idWindow struct {
-	// blocks ascend by height. Blocks without items are omitted.
-	blocks []*idBlock
-	// forgottenHeight is the highest height whose IDs were dropped.
-	forgottenHeight uint64
-	// The digests have the sequence numbers from firstSequence up to endSequence.
-	firstSequence, endSequence uint32
-}
-
-// dropExpired forgets the IDs that the block at height and slot no longer sees.
-func (w *idWindow) dropExpired(rules *types.Rules, height, slot uint64, slotDuration time.Duration) {
-	retentionSlots := uint64(rules.IDRetention / slotDuration)
-	expiredCount := 0
-	for _, block := range w.blocks {
-		if height-block.height <= rules.MinIDRetentionBlocks || slot-block.slot <= retentionSlots {
-			break
-		}
-		w.forgottenHeight = block.height
-		w.firstSequence += uint32(len(block.viewIDs()))
-		expiredCount++
-	}
-	if expiredCount > 0 {
-		// A subslice would keep the expired digests reachable.
-		w.blocks = slices.Clone(w.blocks[expiredCount:])
-	}
-}
-
-func (w *idWindow) appendBlock(block *idBlock) {
-	w.assignSequence(block)
-	w.blocks = append(slices.Clip(w.blocks), block)
-}
-
-func (w *idWindow) assignSequence(block *idBlock) {
-	block.firstSequence = w.endSequence
-	w.endSequence += uint32(len(block.viewIDs()))
-}
-
-// findNewestBlock returns the last block if it is at height, or nil.
-func (w *idWindow) findNewestBlock(height uint64) *idBlock {
-	if len(w.blocks) == 0 || w.blocks[len(w.blocks)-1].height != height {
-		return nil
-	}
-	return w.blocks[len(w.blocks)-1]
-}
-
-func (w *idWindow) countIDs() uint32 { return w.endSequence - w.firstSequence }
-
-func (w *idWindow) hasSequence(sequence uint32) bool { return sequence-w.firstSequence < w.countIDs() }
-
-// findHeight returns the height of the block that has digest at sequence, or 0.
-func (w *idWindow) findHeight(sequence uint32, digest *types.IDDigest) uint64 {
-	if !w.hasSequence(sequence) {
-		return 0
-	}
-	block := w.blocks[sort.Search(len(w.blocks), func(index int) bool {
-		return w.blocks[index].firstSequence-w.firstSequence > sequence-w.firstSequence
-	})-1]
-	if block.viewIDs()[sequence-block.firstSequence] != *digest {
-		return 0
-	}
-	return block.height
-}
-
-// idIndex maps each digest of the committed window to its latest sequence number.
-// Expiry does not touch it: a shard drops its dead slots when it is rebuilt.
+// idIndex maps each digest of the committed window to its latest sequence number, in about 11 bytes.
 type idIndex struct {
 	window idWindow
-	shards [idShardCount]hashTable
-	// insertions is the reused buffer of insertBlock.
-	insertions [idShardCount][]idInsertion
+	shards [idShardCount]idShard
+	// pending has the entries that the shards lack, pendingCount in total.
+	pending      [idShardCount][]idEntry
+	pendingCount int
 }
 
-// idInsertion is a digest's table key and its position in its block.
-type idInsertion struct{ key, position uint32 }
-
-// findHeight returns the height of the latest block with digest, or 0.
-func (x *idIndex) findHeight(digest *types.IDDigest) (height uint64) {
-	key, shard := hashID(digest)
-	x.shards[shard].findValue(key, func(sequence uint32) bool {
-		height = x.window.findHeight(sequence, digest)
-		return height != 0
-	})
-	return height
+// findHeight returns the height of the latest block with digest, or 0. key and shard are its hashID.
+func (x *idIndex) findHeight(digest *types.IDDigest, key uint32, shard uint8) uint64 {
+	return x.shards[shard].findHeight(&x.window, digest, key)
 }
 
 // advance replaces the window with that of the next state, which is at height.
-func (x *idIndex) advance(window idWindow, height uint64) {
+func (x *idIndex) advance(window idWindow, height uint64, retainedBlocks int) {
 	x.window = window
 	if block := window.findNewestBlock(height); block != nil {
-		x.insertBlock(block)
+		x.enqueueBlock(block)
 	}
-	// One shard per block releases its memory after the load has fallen.
-	const maxSlotsPerID = 8
-	if shard := uint8(height); len(x.shards[shard].slots) > maxSlotsPerID*(minTableSlots+int(window.countIDs()/idShardCount)) {
-		x.rebuildShard(shard)
-	}
+	x.insertPending(height, retainedBlocks)
 }
 
-func buildIDIndex(window idWindow) *idIndex {
+func buildIDIndex(window idWindow, height uint64, retainedBlocks int) *idIndex {
 	x := &idIndex{window: window}
-	if idsPerShard := int(window.countIDs() / idShardCount); idsPerShard > 0 {
-		for shard := range x.shards {
-			x.shards[shard] = newHashTable(computeShardSlots(uint8(shard), idsPerShard))
+	for index, block := range window.blocks {
+		if x.enqueueBlock(block); x.pendingCount >= maxPendingIDs || index == len(window.blocks)-1 {
+			x.insertPending(height, retainedBlocks)
 		}
 	}
-	for _, block := range window.blocks {
-		x.insertBlock(block)
-	}
+	clear(x.pending[:])
 	return x
 }
 
-// insertBlock inserts shard by shard, which keeps consecutive accesses within one
-// small range of addresses.
-func (x *idIndex) insertBlock(block *idBlock) {
+// enqueueBlock divides the IDs by shard, which keeps consecutive insertions within one small range of addresses.
+func (x *idIndex) enqueueBlock(block *idBlock) {
 	digests := block.viewIDs()
 	for position := range digests {
-		if digests[position].IsZero() {
-			continue
+		if digest := &digests[position]; !digest.IsZero() {
+			key, shard := hashID(digest)
+			x.pending[shard] = append(x.pending[shard], idEntry{key, block.firstSequence + uint32(position)})
 		}
-		key, shard := hashID(&digests[position])
-		x.insertions[shard] = append(x.insertions[shard], idInsertion{key, uint32(position)})
 	}
-	for shard := range x.insertions {
-		for group := range slices.Chunk(x.insertions[shard], prefetchItems) {
-			x.insertGroup(uint8(shard), block, group)
-		}
-		x.insertions[shard] = x.insertions[shard][:0]
-	}
+	x.pendingCount += len(digests)
 }
 
-func (x *idIndex) insertGroup(shard uint8, block *idBlock, group []idInsertion) {
-	table, digests := &x.shards[shard], block.viewIDs()
-	addresses := make(cacheline.Addresses, 0, 2*prefetchItems)
-	for _, insertion := range group {
-		addresses = table.appendSlotAddresses(addresses, insertion.key)
+// shardNumbers lists all shards.
+var shardNumbers = func() (numbers [idShardCount]uint8) {
+	for index := range numbers {
+		numbers[index] = uint8(index)
 	}
-	addresses.Prefetch()
-	for _, insertion := range group {
-		if table.isFull() {
-			x.rebuildShard(shard)
+	return numbers
+}()
+
+// insertPending also resizes shards for the IDs that the recent rate predicts.
+func (x *idIndex) insertPending(height uint64, retainedBlocks int) {
+	idCount := int(x.window.countIDs())
+	forecastCount := min(max(x.window.forecastCount(height, retainedBlocks), idCount), maxForecastFactor*idCount)
+	taskSize := idShardCount
+	if x.pendingCount >= minParallelItems {
+		taskSize = shardsPerTask
+	}
+	parallel.ForChunks(shardNumbers[:], taskSize, func(task []uint8) {
+		for _, number := range task {
+			shard, pending := &x.shards[number], x.pending[number]
+			if x.needsResize(number, height, forecastCount/idShardCount) {
+				shard.resize(&x.window, forecastCount/idShardCount/idsPerBucket)
+			}
+			for len(pending) > 0 {
+				if pending = shard.insertEntries(&x.window, pending); len(pending) > 0 {
+					shard.resize(&x.window, 2*len(shard.buckets))
+				}
+			}
+			x.pending[number] = x.pending[number][:0]
 		}
-		slot := table.findSlot(insertion.key, func(previous uint32) bool { return x.window.findHeight(previous, &digests[insertion.position]) != 0 })
-		table.setSlot(slot, insertion.key, block.firstSequence+insertion.position)
+	})
+	x.pendingCount = 0
+}
+
+func (x *idIndex) needsResize(number uint8, height uint64, forecastCount int) bool {
+	const reviewIntervalBlocks = idShardCount / shardsPerReview
+	shard := &x.shards[number]
+	switch bucketCount := len(shard.buckets); {
+	case int(x.window.countIDs()/idShardCount) > maxIDsPerBucket*bucketCount:
+		return true
+	case bucketCount == 0 || (height-uint64(number))%reviewIntervalBlocks != 0:
+		return false
+	default:
+		return forecastCount > maxReviewedIDsPerBucket*bucketCount || forecastCount < minReviewedIDsPerBucket*(bucketCount-1) ||
+			x.window.endSequence-shard.builtSequence > minRebuildAge+rebuildAgePerShard*uint32(number)
 	}
-}
-
-func (x *idIndex) rebuildShard(shard uint8) {
-	x.shards[shard].rebuild(x.window.firstSequence, x.window.countIDs(), func(idCount int) int { return computeShardSlots(shard, idCount) })
-}
-
-// computeShardSlots gives each shard a different headroom, from 1.75 to 2.75 slots
-// per ID. Shards fill at the same rate, and would otherwise all be rebuilt in
-// the same block.
-func computeShardSlots(shard uint8, idCount int) int {
-	return minTableSlots + idCount*(7*idShardCount/4+int(shard))/idShardCount
 }

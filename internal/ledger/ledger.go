@@ -169,7 +169,12 @@ func (l *Ledger) flush() {
 	if l.unflushed == nil {
 		return
 	}
-	parallel.Run(len(l.unflushed.ids) >= minParallelItems, l.flushDeltas, func() { l.ids.advance(l.head.ids, l.head.height) })
+	flushIDs := func() { l.ids.advance(l.head.ids, l.head.height, l.countRetainedBlocks(l.head)) }
+	parallel.Run(len(l.unflushed.ids) >= minParallelItems, l.flushDeltas, flushIDs)
+}
+
+func (l *Ledger) countRetainedBlocks(s *state) int {
+	return countRetainedBlocks(s.registry.Rules(), l.genesis.SlotDuration())
 }
 
 // minParallelItems is the size of a block from which its flush uses several cores.

@@ -181,7 +181,7 @@ func (e *Execution) findEarlierIDs(items []preparedItem) {
 	forgottenHeight := e.state.ids.forgottenHeight
 	for index := range items {
 		item := &items[index]
-		item.hasEarlierID = e.ledger.ids.findHeight(&item.digest) > forgottenHeight
+		item.hasEarlierID = e.ledger.ids.findHeight(&item.digest, item.idKey, item.idShard) > forgottenHeight
 		for _, layer := range e.layers {
 			item.hasEarlierID = item.hasEarlierID || (layer.height > forgottenHeight && layer.hasID(item))
 		}
@@ -197,7 +197,7 @@ func (e *Execution) prefetchState(items []preparedItem) {
 	for index := range items {
 		item := &items[index]
 		fromKey := hashBalanceIndex(item.fromIndex)
-		addresses = e.ledger.ids.shards[item.idShard].appendSlotAddresses(addresses, item.idKey)
+		addresses = e.ledger.ids.shards[item.idShard].appendAddresses(addresses, item.idKey)
 		addresses = overlay.idPositions.appendSlotAddresses(addresses, item.idKey)
 		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, fromKey)
 		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, hashBalanceIndex(item.toIndex))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -81,21 +82,43 @@ type SectionWriter interface {
 	BeginSection(hash types.Hash, sizeBytes int) (isStored bool, err error)
 }
 
+// snapshotWriter counts the bytes that it writes, and keeps the first error for finish.
+type snapshotWriter struct {
+	*bufio.Writer
+	acceptedBytes int64
+}
+
+func (w *snapshotWriter) writeBytes(data []byte) {
+	count, _ := w.Write(data)
+	w.acceptedBytes += int64(count)
+}
+
+// writeSized writes data after its 32-bit length.
+func (w *snapshotWriter) writeSized(data []byte) {
+	w.writeBytes(binary.BigEndian.AppendUint32(nil, uint32(len(data))))
+	w.writeBytes(data)
+}
+
+func (w *snapshotWriter) finish() (int64, error) {
+	err := w.Flush()
+	return w.acceptedBytes - int64(w.Buffered()), err
+}
+
+// beginWrite returns a writer that has written the magic and the manifest.
+func (s *Snapshot) beginWrite(destination io.Writer) *snapshotWriter {
+	bufferBytes := min(maxSnapshotIOBytes, int(s.pageCounts[0])*stateproof.PageBytes)
+	writer := &snapshotWriter{Writer: bufio.NewWriterSize(destination, bufferBytes)}
+	writer.writeBytes([]byte(s.state.selectMagic()))
+	writer.writeSized(codec.Encode(s.state))
+	return writer
+}
+
 // WriteTo writes the same bytes on every node, except for the IDs that destination has
 // stored if it is a SectionWriter. It is safe on any goroutine.
 func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
-	writer := bufio.NewWriterSize(destination, min(maxSnapshotIOBytes, int(s.pageCounts[0])*stateproof.PageBytes))
-	var acceptedBytes int64
-	writeBytes := func(data []byte) {
-		// A bufio.Writer keeps its first error, and Flush returns it.
-		count, _ := writer.Write(data)
-		acceptedBytes += int64(count)
-	}
-	manifest := codec.Encode(s.state)
-	writeBytes(binary.BigEndian.AppendUint32([]byte(s.state.selectMagic()), uint32(len(manifest))))
-	writeBytes(manifest)
+	writer := s.beginWrite(destination)
 	for _, section := range s.state.listFixedSections() {
-		writeBytes(section.data)
+		writer.writeBytes(section.data)
 	}
 	sections, hasSections := destination.(SectionWriter)
 	for _, block := range s.state.ids.blocks {
@@ -103,47 +126,58 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 		if sizeBytes := len(block.digests.data); hasSections && sizeBytes >= minSharedSectionBytes && writer.Flush() == nil {
 			var err error
 			if isStored, err = sections.BeginSection(block.digests.hash, sizeBytes); err != nil {
-				return acceptedBytes, err
+				return writer.acceptedBytes, err
 			}
 		}
 		if !isStored {
-			writeBytes(block.digests.data)
+			writer.writeBytes(block.digests.data)
 		}
 	}
 	for _, section := range s.state.registry.listSections() {
-		writeBytes(section.data)
+		writer.writeBytes(section.data)
 	}
 	rules, buffer := s.state.registry.Rules(), new([maxPackedPageBytes]byte)
 	for index, array := range s.balances.listArrays(rules) {
 		for p := range s.iteratePages(array, s.pageCounts[index]) {
-			writeBytes(encodePage(buffer, p, rules.HasSectionParts))
+			writer.writeBytes(encodePage(buffer, p, rules.HasSectionParts))
 		}
 	}
-	err := writer.Flush()
-	return acceptedBytes - int64(writer.Buffered()), err
+	return writer.finish()
 }
 
 // Restore replaces the committed state with the snapshot in source, only if all of
 // it matches expectedRoot. Every earlier Execution becomes stale.
 func (l *Ledger) Restore(source io.Reader, expectedRoot types.Hash) error {
-	restored, err := readState(source, expectedRoot)
+	return l.RestoreWithIncrements(source, expectedRoot, nil)
+}
+
+// RestoreWithIncrements is Restore for the state of the last of increments. Each must be
+// based on the previous one, and the first on the snapshot.
+func (l *Ledger) RestoreWithIncrements(source io.Reader, expectedRoot types.Hash, increments []StoredIncrement) error {
+	restored, err := readState(source, expectedRoot, nil)
 	if err != nil {
 		return fmt.Errorf("read snapshot: %w", err)
 	}
 	if restored.genesisHash != l.genesisHash {
 		return fmt.Errorf("snapshot belongs to network %v, expected %v", restored.genesisHash, l.genesisHash)
 	}
-	if !restored.version.Rules().HasGovernance {
-		restored.registry.Parameters = l.genesis.Parameters()
-	}
 	balances, err := readBalances(source, restored.registry)
 	if err != nil {
 		return fmt.Errorf("read snapshot balances: %w", err)
 	}
+	for _, increment := range increments {
+		baseHeight := restored.height
+		if restored, err = applyIncrement(increment, restored, balances); err != nil {
+			return fmt.Errorf("read the increment after height %d: %w", baseHeight, err)
+		}
+	}
+	if !restored.version.Rules().HasGovernance {
+		restored.registry.Parameters = l.genesis.Parameters()
+	}
 	if err := restored.verifyBalances(balances); err != nil {
 		return err
 	}
-	l.ids, l.headExecution = buildIDIndex(restored.ids), nil
+	l.ids, l.headExecution = buildIDIndex(restored.ids, restored.height, l.countRetainedBlocks(restored)), nil
 	l.parent.Store(nil)
 	l.publishState(restored, balances, nil)
 	return nil
@@ -185,8 +219,8 @@ func readManifest(source io.Reader) (*state, error) {
 	return s, nil
 }
 
-// readState reads and verifies everything before the pages.
-func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
+// readState reads and verifies everything before the pages. source lacks the sections in known.
+func readState(source io.Reader, expectedRoot types.Hash, known sectionSet) (*state, error) {
 	s, err := readManifest(source)
 	if err != nil {
 		return nil, err
@@ -194,7 +228,7 @@ func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
 	if s.root = s.hashManifest(); s.root != expectedRoot {
 		return nil, fmt.Errorf("%w: its root is %v, expected %v", ErrSnapshotMismatch, s.root, expectedRoot)
 	}
-	if err := readSections(source, s.listSections()); err != nil {
+	if err := readSections(source, s.listSections(), known); err != nil {
 		return nil, err
 	}
 	for _, block := range s.ids.blocks {
@@ -203,11 +237,18 @@ func readState(source io.Reader, expectedRoot types.Hash) (*state, error) {
 	if s.registry, err = decodeRegistry(s); err != nil {
 		return nil, err
 	}
-	return s, readSections(source, s.registry.listSections())
+	return s, readSections(source, s.registry.listSections(), known)
 }
 
 // readSections reads the data of sections, and verifies it against their sizes and hashes.
-func readSections(source io.Reader, sections []*section) error {
+func readSections(source io.Reader, sections []*section, known sectionSet) error {
+	sections = slices.DeleteFunc(sections, func(s *section) bool {
+		if earlier := known.findSection(s); earlier != nil {
+			*s = *earlier
+			return true
+		}
+		return false
+	})
 	for _, section := range sections {
 		section.data = make([]byte, section.sizeBytes)
 		if _, err := io.ReadFull(source, section.data); err != nil {

@@ -143,3 +143,53 @@ func TestSnapshotOmitsTheIDsThatItsDestinationHasStored(t *testing.T) {
 	assertEqual(t, "reused sections", output.reusedCount, 1+2)
 	assertEqual(t, "equality of the encodings", bytes.Equal(output.Bytes(), expected), true)
 }
+
+func encodeIncrement(snapshot, base *ledger.Snapshot) []byte {
+	var buffer bytes.Buffer
+	testnet.Must(snapshot.BuildIncrement(base).WriteTo(&buffer))
+	return buffer.Bytes()
+}
+
+// The increments are shorter and longer than the 16 blocks whose deltas a state has, and one spans an upgrade.
+func TestIncrementsRestoreTheSameState(t *testing.T) {
+	chain := newVersionChain(4, 40_000)
+	appendScatteredTransfers(chain, 3)
+	first := chain.Ledger.Snapshot()
+	base, roots, encoded := first, []types.Hash{}, [][]byte{}
+	for index, blockCount := range []int{1, 16, 17, 2, 40} {
+		if index == 3 {
+			signalVersion(t, chain, 5)
+		}
+		opening := &types.Operation{ID: fmt.Sprint("open-", index), Kind: types.OperationOpenAccounts, AccountCount: 1000}
+		chain.AppendBlock(chain.SignOperation(index%2, chain.NextSlot(), opening))
+		appendScatteredTransfers(chain, blockCount-1)
+		snapshot := chain.Ledger.Snapshot()
+		base, roots, encoded = snapshot, append(roots, snapshot.Root), append(encoded, encodeIncrement(snapshot, base))
+		var increments []ledger.StoredIncrement
+		for position, data := range encoded {
+			increments = append(increments, ledger.StoredIncrement{Source: bytes.NewReader(data), Root: roots[position]})
+		}
+		restored := testnet.Must(ledger.New(chain.Genesis, chain.Scheme))
+		assertError(t, restored.RestoreWithIncrements(bytes.NewReader(encodeSnapshot(first)), first.Root, increments), nil)
+		assertEqual(t, "equality of the snapshots", bytes.Equal(encodeSnapshot(restored.Snapshot()), encodeSnapshot(snapshot)), true)
+	}
+}
+
+func TestRestoreRefusesEveryChangedByteOfAnIncrement(t *testing.T) {
+	chain := newVersionChain(types.MaxProtocolVersion(), 1)
+	base := chain.Ledger.Snapshot()
+	appendScatteredTransfers(chain, 18)
+	snapshot, target := chain.Ledger.Snapshot(), testnet.Must(ledger.New(chain.Genesis, chain.Scheme))
+	encodedBase, encoded := encodeSnapshot(base), encodeIncrement(snapshot, base)
+	restore := func(data []byte) error {
+		increments := []ledger.StoredIncrement{{Source: bytes.NewReader(data), Root: snapshot.Root}}
+		return target.RestoreWithIncrements(bytes.NewReader(encodedBase), base.Root, increments)
+	}
+	for offset := range encoded {
+		if encoded[offset] ^= 1; restore(encoded) == nil || restore(encoded[:offset]) == nil {
+			t.Fatalf("Restore accepted a change or an end at offset %d", offset)
+		}
+		encoded[offset] ^= 1
+	}
+	assertError(t, restore(encoded), nil)
+}

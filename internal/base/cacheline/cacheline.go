@@ -15,9 +15,9 @@ func Append[T any](addresses Addresses, value *T) Addresses {
 }
 
 // AppendPair appends the cache lines of values[index] and values[index+distance]. Both may be out of range.
-func AppendPair(addresses Addresses, values []uint64, index, distance int) Addresses {
-	first := uintptr(unsafe.Pointer(unsafe.SliceData(values))) + 8*uintptr(index)
-	return append(addresses, first, first+8*uintptr(distance))
+func AppendPair[T any](addresses Addresses, values []T, index, distance int) Addresses {
+	first := uintptr(unsafe.Pointer(unsafe.SliceData(values))) + unsafe.Sizeof(values[0])*uintptr(index)
+	return append(addresses, first, first+unsafe.Sizeof(values[0])*uintptr(distance))
 }
 
 // Prefetch starts to load the cache lines, and returns the emptied list.

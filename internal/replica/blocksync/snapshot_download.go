@@ -207,7 +207,8 @@ func (y *stateSync) writeParts(d *snapshotDownload) {
 }
 
 func (y *stateSync) installSnapshot(d *snapshotDownload) {
-	d.isBusy = true
+	// The base would keep the replaced balances in memory.
+	d.isBusy, y.snapshots.base = true, nil
 	manifest := &d.offer.manifest
 	var restoreErr error
 	isRestored := false

@@ -65,6 +65,8 @@ type Syncer struct {
 	// SnapshotIntervalBlocks is the shortest distance between snapshots. It must be
 	// the same on all nodes, so that their snapshots have common heights.
 	SnapshotIntervalBlocks uint64
+	// IncrementItemCount is the number of items after which the node stores the changes of the state.
+	IncrementItemCount uint64
 
 	ctx      *loop.Context
 	chain    Chain
@@ -94,7 +96,8 @@ type Syncer struct {
 // New registers the request handlers.
 func New(ctx *loop.Context, d Dependencies) *Syncer {
 	s := &Syncer{
-		SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks, ctx: ctx, tuning: &ctx.Tuning().Fetch,
+		SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks, IncrementItemCount: defaultIncrementItemCount,
+		ctx: ctx, tuning: &ctx.Tuning().Fetch,
 		chain: d.Chain, peers: d.Peers, store: d.Store, ledger: d.Ledger, prover: d.Prover, resolver: d.Resolver,
 		bodies: d.Bodies, onConflict: d.OnConflict, findCheckpointAhead: d.FindCheckpointAhead, yield: d.Yield,
 	}

@@ -116,25 +116,67 @@ func (c *Chain) readEndedSet(header *types.Header) (*types.ValidatorSet, error) 
 	return set, nil
 }
 
-// restoreSnapshot leaves the ledger unchanged when it fails.
+// restoreSnapshot restores the snapshot at height, with the usable increments after it.
+// It leaves the ledger unchanged when it fails.
 func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
 	manifest, err := c.store.ReadSnapshotManifest(height)
 	if err != nil {
 		return nil, err
 	}
-	endedSet, err := c.readEndedSet(&manifest.Finality.Header)
+	readers, err := c.store.OpenIncrements(height)
+	for _, reader := range readers {
+		defer reader.Close()
+	}
+	if err != nil {
+		c.ctx.Logger.Warn("an increment of the snapshot is not usable", "height", height, "error", err)
+	}
+	if increments, header := c.selectIncrements(readers); len(increments) > 0 {
+		restored, err := c.restoreState(manifest, increments, header)
+		if err == nil {
+			return restored, nil
+		}
+		c.ctx.Logger.Warn("the snapshot is not usable with its increments", "height", height, "error", err)
+	}
+	return c.restoreState(manifest, nil, &manifest.Finality.Header)
+}
+
+// selectIncrements returns the longest prefix of readers that ends at a block that can be the tip, and that
+// block's header. Their roots are those of the stored chain.
+func (c *Chain) selectIncrements(readers []*blockstore.IncrementReader) (_ []ledger.StoredIncrement, last *types.Header) {
+	var increments []ledger.StoredIncrement
+	usableCount := 0
+	for _, reader := range readers {
+		child, err := c.store.ReadHeader(reader.Height + 1)
+		if err != nil {
+			break
+		}
+		increments = append(increments, ledger.StoredIncrement{Source: reader, Root: child.ParentStateRoot})
+		if proof, err := c.store.ReadFinalityProof(reader.Height); err == nil && len(proof.Ancestors) == 0 {
+			usableCount, last = len(increments), &proof.Header
+		}
+	}
+	return increments[:usableCount], last
+}
+
+// restoreState restores the state after header from the snapshot with manifest, and increments.
+func (c *Chain) restoreState(
+	manifest *blockstore.SnapshotManifest, increments []ledger.StoredIncrement, header *types.Header,
+) (*candidate, error) {
+	endedSet, err := c.readEndedSet(header)
 	if err != nil {
 		return nil, err
 	}
-	reader, err := c.store.OpenSnapshot(height)
+	reader, err := c.store.OpenSnapshot(manifest.Finality.Header.Height)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	if err := c.ledger.Restore(reader, manifest.Root); err != nil {
+	if err := c.ledger.RestoreWithIncrements(reader, manifest.Root, increments); err != nil {
 		return nil, err
 	}
-	return newBase(&manifest.Finality.Header, c.ledger.Registry(), endedSet), nil
+	c.ctx.Logger.Info("restored the state from the disk", "snapshot_height", manifest.Finality.Header.Height,
+		"restored_height", header.Height, "tip_height", c.store.Tip().Header.Height)
+	return newBase(header, c.ledger.Registry(), endedSet), nil
 }
 
 var errMissingBlock = errors.New("a stored block is missing or damaged")

@@ -17,6 +17,7 @@ var (
 		Name: "marrow-snapshot", Version: 2, Migrations: map[uint32]recordlog.Migration{1: nil},
 	}
 	packFormat      = recordlog.Format{Name: "marrow-snapshot-pack", Version: 1}
+	incrementFormat = recordlog.Format{Name: "marrow-increment", Version: 1}
 	minHeightFormat = recordlog.Format{Name: "marrow-min-height", Version: 1, IsReplaceable: true}
 	stateFormat     = recordlog.Format{Name: "marrow-state", Version: 1}
 

@@ -82,6 +82,9 @@ func (s *Store) deleteOldSnapshots() error {
 			err = errors.Join(err, s.DeleteSnapshot(height))
 		}
 	}
+	if len(readable) > 0 {
+		err = errors.Join(err, s.deleteIncrementsThrough(slices.Max(readable)))
+	}
 	return err
 }
 
