@@ -23,6 +23,12 @@ In the other direction, strikethrough counts in an ignored column too, since str
 
 Twelve workbooks were also saved again by LibreOffice 7.4, which rewrites styles and anchors: the seven marked ones were refused with the right cell, and the five ordinary ones read unchanged.
 
+## Equality was too narrow
+
+A second tester wrote 43 workbooks, and five hid a row that was paid: a height of 0.75 points, a font of 1 point, `FEFEFE` on white, an open comment over the row, and black text under a conditional black fill.
+The first three now have thresholds: 4 points, and 24 of 256 levels in every channel, which refuses Excel's "white, darker 5%" and accepts its "darker 15%". The last had been judged without the cell's own style. A conditional style is now
+applied to that, which also accepts a white conditional font on a blue cell.
+
 ## Not covered
 
-Colors that are similar but not equal, a red fill that a team has agreed to mean "canceled", and comments. None of them hides or crosses out a value.
+A red fill that a team has agreed to mean "canceled", closed comments, and print areas. None of them hides or crosses out a value. Theme and palette colors other than black and white are compared only by their index.

@@ -48,7 +48,7 @@ func (o *OfflineSigning) AddFlags(command *cobra.Command, memberFlag string) {
 	command.Flags().TimeVar(&o.blockTime, "block-time", time.Time{}, []string{time.RFC3339},
 		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
 	command.Flags().Uint8Var(&o.protocolVersion, "protocol-version", uint8(types.MaxProtocolVersion()),
-		"when signing offline, the network's protocol `VERSION`, which 'marrow status' shows")
+		"when signing offline, the network's protocol `VERSION`, which 'marrow protocol' shows")
 }
 
 // computeExpiry also returns the unsigned approvals, if key needs any to sign until expiry.

@@ -39,6 +39,17 @@ func addLine(cell string, widthPixels uint) workbookEdit {
 	}
 }
 
+// addComment places a comment on B6, in a part that also has the caption of a button as Excel writes it.
+func addComment(visibility string) workbookEdit {
+	return func(workbook *excelize.File) error {
+		err := workbook.AddComment(testSheet, excelize.Comment{Cell: "A4", Text: "Canceled"})
+		clear(workbook.VMLDrawing)
+		workbook.Pkg.Store("xl/drawings/vmlDrawing1.vml", []byte(`<xml><v:shape><div>Pay<br>all&nbsp;</div></v:shape>
+			<v:shape><x:ClientData><x:Anchor>1, 15, 5, 2, 3, 15, 8, 4</x:Anchor>`+visibility+`</x:ClientData></v:shape></xml>`))
+		return err
+	}
+}
+
 func newSolidFill(color string) excelize.Fill {
 	return excelize.Fill{Type: "pattern", Pattern: 1, Color: []string{color}}
 }
@@ -60,6 +71,18 @@ func TestCanceledOrAlteredCellIsRefusedByName(t *testing.T) {
 		"cell C6: it has text in the color": setRuns("C6", "80", white, "75.00"),
 		"cell C6: it has superscript":       setRuns("C6", "1", excelize.Font{VertAlign: "superscript"}, "75.00"),
 		"cell A6: a line, shape":            addLine("A6", 250),
+		"cell B6: it has text in the color": setStyle("B6", "B6", excelize.Style{Font: &excelize.Font{Color: "FEFEFE"}}),
+		"cell B4: it has text in the color": setStyle("B4", "B4", excelize.Style{
+			Font: &excelize.Font{ColorTheme: new(0), ColorTint: -0.05},
+		}),
+		"cell C4: its font is too small":                    setStyle("C4", "C4", excelize.Style{Font: &excelize.Font{Size: 1}}),
+		"cell C6: its font is too small":                    setRuns("C6", "80", excelize.Font{Size: 1}, "75.00"),
+		"row 6: the row is hidden":                          func(workbook *excelize.File) error { return workbook.SetRowHeight(testSheet, 6, 0.75) },
+		"cell B6: a line, shape, chart, picture or comment": addComment("<x:Visible/>"),
+
+		"cell A4: with its conditional formatting, it has text in": setConditionalStyle("A4:D6", excelize.Style{
+			Fill: newSolidFill("000000"),
+		}),
 
 		"cell A6: with its conditional formatting, it has strikethrough": setConditionalStyle("A5:D9", excelize.Style{Font: &struck}),
 		"cell B4: with its conditional formatting, it has text in":       setConditionalStyle("B4:B4", excelize.Style{Font: &white}),
@@ -109,6 +132,9 @@ func TestOrdinaryStylesDoNotChangePayments(t *testing.T) {
 		"line below a title":  addLine("A2", 250),
 		"line beside a table": addLine("F4", 100),
 		"rule for other rows": setConditionalStyle("A7:D9", excelize.Style{Font: &struck}),
+		"closed comment":      addComment(""),
+		"gray rows":           setStyle("A4", "D6", excelize.Style{Font: &excelize.Font{Color: "BFBFBF", Size: 6}}),
+		"yellow rule":         setConditionalStyle("A4:D6", excelize.Style{Fill: newSolidFill("FFFF00")}),
 		"white on red rule":   setConditionalStyle("A4:D6", excelize.Style{Font: &white, Fill: newSolidFill("FF0000")}),
 	} {
 		if file, err := Read(buildWorkbook(edit), testOptions); err != nil || !slices.Equal(file.Transfers, expectedTransfers) {

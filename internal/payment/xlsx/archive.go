@@ -98,6 +98,9 @@ func (a archive) scanPart(name string, maxBytes uint64, visit func(*element) err
 	defer content.Close()
 	limited := &io.LimitedReader{R: content}
 	decoder := xml.NewDecoder(limited)
+	if path.Ext(name) == ".vml" { // Excel writes the captions of its buttons as HTML, with an unclosed <br>.
+		decoder.Strict, decoder.AutoClose, decoder.Entity = false, xml.HTMLAutoClose, xml.HTMLEntity
+	}
 	var stack [maxElementDepth]element
 	for depth := 0; err == nil; {
 		limited.N = maxTokenBytes

@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	maxConditionalFormats = 64
+	maxConditionalFormats = 256
 	maxConditionalRanges  = 1 << 20
 	// hiddenFormatCode stands for a data bar or an icon that replaces the value.
 	hiddenFormatCode = ";;;"
 )
 
-// conditionalFormat is either a number format, or else markup that is not zero.
+// conditionalFormat is either a number format, or else a style that is not zero.
 type conditionalFormat struct {
 	numberFormat
-	markup Markup
+	style appearance
 }
 
 // conditionalFormats has the ranges that conditional formatting may give each format. It does not
@@ -42,7 +42,7 @@ func (c *conditionalFormats) addElement(e *element, w *Workbook) error {
 			return c.addDifferentialStyle(w, index)
 		}
 	case e.name == "dxf":
-		return c.addMarkup(c.pendingStyle.takeAppearance())
+		return c.addStyle(c.pendingStyle.takeAppearance())
 	case e.name == "numFmt" && e.parentName == "dxf":
 		return c.addFormat(conditionalFormat{numberFormat: parseNumberFormat(e)})
 	case (e.name == "dataBar" || e.name == "iconSet") && e.isFalse("showValue"):
@@ -58,16 +58,16 @@ func (c *conditionalFormats) addElement(e *element, w *Workbook) error {
 }
 
 func (c *conditionalFormats) addDifferentialStyle(w *Workbook, index int) error {
-	err := c.addMarkup(w.appearances.getAppearance("dxfs", uint64(index)))
+	err := c.addStyle(w.appearances.getAppearance("dxfs", uint64(index)))
 	if format, hasFormat := w.formats.formatByDifferentialStyle[index]; err == nil && hasFormat {
 		return c.addFormat(conditionalFormat{numberFormat: format})
 	}
 	return err
 }
 
-func (c *conditionalFormats) addMarkup(style appearance) error {
-	if markup := style.computeMarkup(0) &^ MarkupSuperscript; markup != 0 {
-		return c.addFormat(conditionalFormat{markup: markup})
+func (c *conditionalFormats) addStyle(style appearance) error {
+	if style.markup &^= MarkupSuperscript; style != (appearance{}) {
+		return c.addFormat(conditionalFormat{style: style})
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (c *conditionalFormats) addFormat(format conditionalFormat) error {
 		index, c.formats, c.ranges = len(c.formats), append(c.formats, format), append(c.ranges, nil)
 	}
 	if index >= maxConditionalFormats {
-		return fmt.Errorf("a sheet exceeds the limit of %d conditional number formats", maxConditionalFormats)
+		return fmt.Errorf("a sheet exceeds the limit of %d conditional formats", maxConditionalFormats)
 	}
 	if !slices.Contains(c.pendingIndexes, index) {
 		c.pendingIndexes = append(c.pendingIndexes, index)

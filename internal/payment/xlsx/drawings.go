@@ -5,12 +5,18 @@ import (
 	"strings"
 )
 
-// drawingScanner collects the ranges that a sheet's lines, shapes, charts and pictures cover.
+// commentAnchorNames is the order of the values in a comment's anchor.
+var commentAnchorNames = strings.Split(
+	"from col,from colOff,from row,from rowOff,to col,to colOff,to row,to rowOff", ",")
+
+// drawingScanner collects the ranges that a sheet's lines, shapes, charts, pictures and open comments cover.
 type drawingScanner struct {
 	ranges []cellRange
 	// anchorValues has the children of the current anchor's corners, such as "from row". Indexes count from 0.
 	anchorValues map[string]int
 	isHidden     bool
+	// isCommentVisible is set if the current comment is shown without the pointer on its cell.
+	isCommentVisible bool
 }
 
 func (d *drawingScanner) addElement(e *element) error {
@@ -23,14 +29,27 @@ func (d *drawingScanner) addElement(e *element) error {
 	case e.name == "cNvPr":
 		d.isHidden = e.isTrue("hidden")
 	case e.name == "twoCellAnchor" || e.name == "oneCellAnchor":
-		if !d.isHidden {
-			first := position{d.anchorValues["from col"] + 1, d.anchorValues["from row"] + 1}
-			d.ranges = append(d.ranges, newRange(first, position{d.getLastNumber("col"), d.getLastNumber("row")}))
+		d.finishAnchor(!d.isHidden)
+	case e.name == "Anchor":
+		values := strings.Split(string(e.text), ",")
+		for index, name := range commentAnchorNames[:min(len(values), len(commentAnchorNames))] {
+			d.anchorValues[name], _ = strconv.Atoi(strings.TrimSpace(values[index]))
 		}
-		clear(d.anchorValues)
-		d.isHidden = false
+	case e.name == "Visible":
+		d.isCommentVisible = !strings.EqualFold(strings.TrimSpace(string(e.text)), "false")
+	case e.name == "ClientData":
+		d.finishAnchor(d.isCommentVisible)
 	}
 	return nil
+}
+
+func (d *drawingScanner) finishAnchor(isVisible bool) {
+	if isVisible {
+		first := position{d.anchorValues["from col"] + 1, d.anchorValues["from row"] + 1}
+		d.ranges = append(d.ranges, newRange(first, position{d.getLastNumber("col"), d.getLastNumber("row")}))
+	}
+	clear(d.anchorValues)
+	d.isHidden, d.isCommentVisible = false, false
 }
 
 // getLastNumber returns the last "col" or "row" that the current anchor covers, from 1.
@@ -49,15 +68,18 @@ func (s *Sheet) loadDrawings() error {
 		return nil
 	}
 	relationships, err := parts.readRelationships(s.partName)
-	if err != nil {
-		return err
-	}
-	partName, err := findPart(relationships, "drawing")
-	if err != nil || parts[partName] == nil {
-		return err
-	}
 	scanner := drawingScanner{anchorValues: map[string]int{}}
-	err = parts.scanPart(partName, maxMetadataBytes, scanner.addElement)
+	partNames := map[string]bool{}
+	for _, related := range relationships {
+		if (related.kind == "drawing" || related.kind == "vmlDrawing") && parts[related.partName] != nil {
+			partNames[related.partName] = true
+		}
+	}
+	for partName := range partNames {
+		if err == nil {
+			err = parts.scanPart(partName, maxMetadataBytes, scanner.addElement)
+		}
+	}
 	s.drawingRanges = scanner.ranges
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 )
 
 // Markup is a set of formatting attributes that cancel or alter a value for its reader.
@@ -15,11 +14,12 @@ type Markup uint8
 const (
 	MarkupStrikethrough Markup = 1 << iota
 	MarkupDiagonalBorder
-	// MarkupInvisible is set if text has the color of its background.
+	// MarkupInvisible is set if text has about the color of its background.
 	MarkupInvisible
 	// MarkupSuperscript is set if a part of the text is superscript or subscript.
 	MarkupSuperscript
 	MarkupDrawing
+	MarkupTinyFont
 	// markupWhiteRun is set if a part of the text is white, which is MarkupInvisible without a fill.
 	markupWhiteRun
 
@@ -39,38 +39,15 @@ func (m Markup) Check() error {
 	case m&MarkupSuperscript != 0:
 		return errors.New("it has superscript or subscript: enter the value as plain text")
 	case m&MarkupDrawing != 0:
-		return errors.New("a line, shape, chart or picture covers it: delete what is canceled, or move the object")
+		return errors.New("a line, shape, chart, picture or comment covers it: delete what is canceled, or move the object")
+	case m&MarkupTinyFont != 0:
+		return errors.New("its font is too small to read: delete that text, or enlarge it")
 	}
 	return nil
 }
 
-const (
-	colorWhite = "FFFFFF"
-	colorBlack = "000000"
-	// colorPattern stands for a background that has several colors.
-	colorPattern = "pattern"
-)
-
-// rgbByColorReference has the colors that every default theme and palette defines equally.
-var rgbByColorReference = map[string]string{
-	"theme 0": colorWhite, "indexed 1": colorWhite, "indexed 9": colorWhite, "indexed 65": colorWhite,
-	"theme 1": colorBlack, "indexed 0": colorBlack, "indexed 8": colorBlack, "indexed 64": colorBlack,
-}
-
-// parseColor returns equal results for equal colors. It returns "" for the automatic color.
-func parseColor(e *element) string {
-	color := strings.ToUpper(e.getAttribute("rgb"))
-	color = color[max(0, len(color)-len(colorWhite)):] // Spreadsheets ignore the alpha channel.
-	for _, attribute := range []string{"indexed", "theme"} {
-		if index := e.getAttribute(attribute); index != "" {
-			color = cmp.Or(rgbByColorReference[attribute+" "+index], attribute+" "+index)
-		}
-	}
-	if tint, _ := strconv.ParseFloat(e.getAttribute("tint"), 64); tint != 0 {
-		return fmt.Sprintf("%s %.2f", color, tint)
-	}
-	return color
-}
+// minReadablePoints is the lowest font size and row height that shows a value.
+const minReadablePoints = 4
 
 // appearance is what a font, fill, border, cell style or text run contributes to a cell's Markup.
 type appearance struct {
@@ -87,16 +64,24 @@ func (a *appearance) addFontElement(e *element) {
 		a.markup |= MarkupSuperscript
 	case e.name == "color":
 		a.textColor = parseColor(e)
+	case e.name == "sz" && isBelow(e.getAttribute("val"), minReadablePoints):
+		a.markup |= MarkupTinyFont
 	}
 }
 
 // computeMarkup returns the Markup of a cell with this appearance whose text runs have runMarkup.
 func (a appearance) computeMarkup(runMarkup Markup) Markup {
 	background := cmp.Or(a.backgroundColor, colorWhite)
-	if a.textColor == background || (runMarkup&markupWhiteRun != 0 && background == colorWhite) {
+	if areColorsSimilar(cmp.Or(a.textColor, colorBlack), background) ||
+		(runMarkup&markupWhiteRun != 0 && areColorsSimilar(background, colorWhite)) {
 		runMarkup |= MarkupInvisible
 	}
 	return (a.markup | runMarkup) &^ markupWhiteRun
+}
+
+// applyStyle returns a under the differential style of a conditional format.
+func (a appearance) applyStyle(style appearance) appearance {
+	return appearance{style.markup, cmp.Or(style.textColor, a.textColor), cmp.Or(style.backgroundColor, a.backgroundColor)}
 }
 
 // appearanceScanner collects the appearance of the font, fill, border or differential style that has not ended yet.

@@ -29,7 +29,7 @@ func (t *richText) addElement(e *element) error {
 	case e.parentName == "rPr":
 		t.run.addFontElement(e)
 	case e.name == "t" && e.parentName != "rPh":
-		if t.run.textColor == colorWhite {
+		if areColorsSimilar(t.run.textColor, colorWhite) {
 			t.run.markup |= markupWhiteRun
 		}
 		if len(bytes.TrimSpace(e.text)) > 0 {

@@ -166,7 +166,7 @@ func (s *Sheet) ScanRows(visit func(*Row) error) error {
 			return err
 		})
 		if err == nil && scanner.columnNumber == 0 && len(row.Cells) > 0 {
-			row.Number, row.IsHidden = scanner.finishedRowNumber, isHidden(e, "ht")
+			row.Number, row.IsHidden = scanner.finishedRowNumber, isHidden(e, "ht", minReadablePoints)
 			err = visit(&row)
 			row.Cells = row.Cells[:0]
 		}

@@ -1,7 +1,6 @@
 package xlsx
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +15,8 @@ const (
 	maxMergedRanges = 1 << 20
 	// maxBlankBytes bounds the spaces in a cell that counts as empty.
 	maxBlankBytes = 64
+	// minVisibleCharacters is the lowest width of a column that is shown.
+	minVisibleCharacters = 0.5
 )
 
 // Sheet is one sheet of a workbook.
@@ -45,10 +46,17 @@ func FormatCellName(columnIndex, rowNumber int) string {
 }
 
 // isHidden reports whether a row or a column is hidden, or too small to show anything.
-func isHidden(e *element, sizeAttribute string) bool {
-	const minVisibleSize = 0.5
-	size, err := strconv.ParseFloat(cmp.Or(e.getAttribute(sizeAttribute), "1"), 64)
-	return e.isTrue("hidden") || (err == nil && size < minVisibleSize)
+func isHidden(e *element, sizeAttribute string, minSize float64) bool {
+	return e.isTrue("hidden") || isBelow(e.getAttribute(sizeAttribute), minSize)
+}
+
+// isBelow is false unless text is a number.
+func isBelow(text string, limit float64) bool {
+	if text == "" {
+		return false
+	}
+	number, err := strconv.ParseFloat(text, 64)
+	return err == nil && number < limit
 }
 
 // addLayoutElement records what ScanRows needs before the first row, although the part has it later.
@@ -58,7 +66,7 @@ func (s *Sheet) addLayoutElement(e *element) error {
 	if err := s.conditionalFormats.addElement(e, w); err != nil {
 		return err
 	} else if w.conditionalRangeCount += s.conditionalFormats.rangeCount - earlierRangeCount; w.conditionalRangeCount > maxConditionalRanges {
-		return fmt.Errorf("it exceeds the limit of %d ranges with a conditional number format", maxConditionalRanges)
+		return fmt.Errorf("it exceeds the limit of %d ranges with a conditional format", maxConditionalRanges)
 	}
 	switch {
 	case e.name == "sheetCalcPr":
@@ -70,7 +78,7 @@ func (s *Sheet) addLayoutElement(e *element) error {
 		merged, err := parseRange(e.getAttribute("ref"))
 		s.mergedRanges = append(s.mergedRanges, merged)
 		return err
-	case e.name == "col" && isHidden(e, "width"):
+	case e.name == "col" && isHidden(e, "width", minVisibleCharacters):
 		first, firstErr := strconv.Atoi(e.getAttribute("min"))
 		last, lastErr := strconv.Atoi(e.getAttribute("max"))
 		if firstErr != nil || lastErr != nil || len(s.hiddenColumns) == excelize.MaxColumns {
@@ -159,8 +167,12 @@ func (c *Column) CheckMarkup(cell Cell, rowNumber int, allowed Markup) error {
 	if err := (cell.Markup &^ allowed).Check(); err != nil {
 		return err
 	}
+	own := c.sheet.workbook.appearances.getAppearance("cellXfs", cell.styleIndex)
 	for index, rows := range c.conditionalRows {
-		if markup := c.sheet.conditionalFormats.formats[index].markup &^ allowed; markup != 0 && rows.hasRow(rowNumber) {
+		if !rows.hasRow(rowNumber) {
+			continue
+		}
+		if markup := own.applyStyle(c.sheet.conditionalFormats.formats[index].style).computeMarkup(0) &^ allowed; markup != 0 {
 			return fmt.Errorf("with its conditional formatting, %w", markup.Check())
 		}
 	}
@@ -174,7 +186,7 @@ func (c *Column) FormatCell(cell Cell, rowNumber int) ([]Display, error) {
 	display, err := formats.formatCell(cell, formats.getStyleFormat(cell.styleIndex))
 	displays := []Display{display}
 	for index, rows := range c.conditionalRows {
-		if format := c.sheet.conditionalFormats.formats[index]; err == nil && format.markup == 0 && rows.hasRow(rowNumber) {
+		if format := c.sheet.conditionalFormats.formats[index]; err == nil && format.style == (appearance{}) && rows.hasRow(rowNumber) {
 			if display, err = formats.formatCell(cell, format.numberFormat); err != nil {
 				return nil, fmt.Errorf("with its conditional formatting, %w", err)
 			}
