@@ -31,7 +31,9 @@ type Headers interface {
 type Checkpoint struct {
 	Header types.Header
 	Set    types.TrustedSet
-	nodes  []ledger.Node
+	// since is verify.Checkpoint.Since.
+	since *types.Header
+	nodes []ledger.Node
 }
 
 // Keeper is used on the loop only.
@@ -134,7 +136,7 @@ func ConvertCheckpoint(genesis *types.Genesis, document *verify.Checkpoint) (*Ch
 	if document.Header == nil || !document.Header.Rules().HasHistoryRoot {
 		return nil, fmt.Errorf("checkpoint of era %d has no header with a history_root: create a new one with 'marrow checkpoint'", document.Era)
 	}
-	checkpoint := &Checkpoint{Header: *document.Header, Set: set}
+	checkpoint := &Checkpoint{Header: *document.Header, Set: set, since: document.Since}
 	for _, peer := range document.Peers {
 		checkpoint.nodes = append(checkpoint.nodes, ledger.Node(peer))
 	}
@@ -176,7 +178,7 @@ func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
 	if k.checkedRevision = new(registry.Revision); k.stored != nil && (k.isOwn || k.isUnconfirmed) && k.stored.isEquivalent(next) {
 		return
 	}
-	k.isWriting = true
+	k.isWriting, next.since = true, k.stored.findSince(next)
 	k.ctx.RunChecked(loop.LaneSync, func() error {
 		if err := k.writeDocument(next.buildDocument(k.ctx.GenesisHash)); err != nil {
 			return err
@@ -200,6 +202,19 @@ func isSuitable(block *types.Block) bool {
 	return block.Header.Rules().HasHistoryRoot && !block.Header.EndsEra && parent.IsFinal()
 }
 
+// findSince returns the earliest header of c after which the validators of next have voted in an earlier era, or nil.
+// c may be nil. Releases without incarnations refuse a checkpoint with that header.
+func (c *Checkpoint) findSince(next *Checkpoint) *types.Header {
+	if c == nil || !next.Header.Rules().HasIncarnations || c.Set.Turnover != next.Set.Turnover ||
+		!slices.Equal(c.Set.Validators(), next.Set.Validators()) {
+		return nil
+	}
+	if c.since == nil && c.Set.Era() < next.Set.Era() {
+		return &c.Header
+	}
+	return c.since
+}
+
 func (c *Checkpoint) isEquivalent(other *Checkpoint) bool {
 	return c.Set.Hash() == other.Set.Hash() && slices.EqualFunc(c.nodes, other.nodes, func(left, right ledger.Node) bool {
 		return left.ID == right.ID && left.TransportKey == right.TransportKey && slices.Equal(left.Addresses, right.Addresses)
@@ -207,7 +222,7 @@ func (c *Checkpoint) isEquivalent(other *Checkpoint) bool {
 }
 
 func (c *Checkpoint) buildDocument(genesisHash types.Hash) *verify.Checkpoint {
-	document := &verify.Checkpoint{GenesisHash: genesisHash, Era: c.Set.Era(), Header: &c.Header, Validators: c.Set.Validators()}
+	document := &verify.Checkpoint{GenesisHash: genesisHash, Era: c.Set.Era(), Header: &c.Header, Validators: c.Set.Validators(), Since: c.since}
 	for _, node := range c.nodes {
 		document.Peers = append(document.Peers, verify.Peer(node))
 	}

@@ -8,8 +8,11 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/checkpointfile"
 	"marlowe.example/marrow/internal/storage/voteindex"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
 func TestEmptyDiskSyncsAfterAllFoundersHaveLeft(t *testing.T) {
@@ -97,4 +100,28 @@ func TestWithdrawnKeysCannotHaltARestoredValidator(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.WaitForRole(peers.RoleActive, victim)
+}
+
+func TestOwnCheckpointAcceptsTheErasThatRebootsHaveEnded(t *testing.T) {
+	s := startScript(t, Config{})
+	requireRootEra := func(expected uint64) {
+		t.Helper()
+		s.WaitForBlocks(3, s.Hosts...)
+		checkpoint := testnet.Must(checkpointfile.File{FS: s.Hosts[0].home, Path: checkpointPath}.Read(s.Genesis))
+		rootEra := testnet.Must(verify.NewFromCheckpointWithScheme(s.Genesis, checkpoint, s.Scheme)).RootEra()
+		if era := s.Registry().Set.Era(); checkpoint.Era != era || rootEra != expected {
+			t.Fatalf("the checkpoint accepts eras %d to %d, expected %d to %d", rootEra, checkpoint.Era, expected, era)
+		}
+	}
+	for _, h := range s.Hosts[:2] {
+		rebootHosts([]*Host{h})
+		s.WaitForRole(peers.RoleActive, h)
+		requireRootEra(0)
+	}
+	s.changeLastStake(types.OperationDeposit)
+	depositEra := s.Registry().Set.Era()
+	requireRootEra(depositEra)
+	rebootHosts(s.Hosts[:1])
+	s.WaitForRole(peers.RoleActive, s.Hosts[0])
+	requireRootEra(depositEra)
 }
