@@ -23,7 +23,34 @@ func (c *Cluster) SubmitTransfer() {
 	transfer := types.Transfer{
 		ID: c.generateID(), From: testnet.NewAccount(from, 1), To: testnet.NewAccount(to, 0), Amount: 1 + c.random.Uint64N(testnet.DefaultBalance/3),
 	}
-	c.submitTransaction(func(slot uint64) []byte { return c.SignTransfers(from, slot, transfer) })
+	secondaryIDs := c.drawSecondaryIDs()
+	c.submitTransaction(func(slot uint64) []byte {
+		if c.GetFormatVersion().Rules().HasItemKinds {
+			transfer.SecondaryIDs = secondaryIDs
+		}
+		return c.SignTransfers(from, slot, transfer)
+	})
+}
+
+// drawSecondaryIDs returns none for half of the calls under Config.HasSecondaryIDs. They are few, so that most repeat.
+func (c *Cluster) drawSecondaryIDs() (ids types.SecondaryIDs) {
+	const valueCount = 3
+	if c.config.HasSecondaryIDs {
+		for index := range drawElement(c.random, 0, 0, 1, types.MaxSecondaryIDs) {
+			ids[index] = fmt.Sprintf("reference-%d-%d", index, c.random.IntN(valueCount))
+		}
+	}
+	return ids
+}
+
+// hasUsedSecondaryID reports whether a transfer on any branch has used a secondary ID of submitted.
+func (c *Cluster) hasUsedSecondaryID(submitted *request) bool {
+	for _, item := range submitted.transaction.Items() {
+		if item.Kind == types.ItemSecondaryID && c.history.usedIDs[item.Digest()] {
+			return true
+		}
+	}
+	return false
 }
 
 // signRandomTransfers returns one member's transaction of transferCount transfers of one minor unit.
@@ -128,6 +155,7 @@ func (c *Cluster) retryRequests() { c.requests = slices.DeleteFunc(c.requests, c
 
 func (c *Cluster) hasPendingRequest() bool {
 	return slices.ContainsFunc(c.requests, func(submitted *request) bool {
-		return c.history.outcomeHeights[submitted.id] == 0 && !c.hasLostKeepers(submitted.getMember())
+		return c.history.outcomeHeights[submitted.id] == 0 && !c.hasUsedSecondaryID(submitted) &&
+			!c.hasLostKeepers(submitted.getMember())
 	})
 }

@@ -71,6 +71,8 @@ type Config struct {
 	Byzantine types.Bitmap
 	// HasVariants enables the behaviors VaryMessages and InjectMessages.
 	HasVariants bool
+	// HasSecondaryIDs gives some to the transfers of SubmitTransfer.
+	HasSecondaryIDs bool
 	// Exempt are the properties whose preconditions the run does not keep.
 	Exempt []Property
 	// Trace, unless nil, receives the faults, the signatures and the replicas' logs.

@@ -122,7 +122,19 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	h.hashes, h.registry = append(h.hashes, block.Header.Hash()), registry
 	c.SetFormatVersion(registry.NextVersion())
 	c.liveness.recordFinality()
+	c.recordOutcomes(block)
+	c.replayEntries(block)
+}
+
+func (c *Cluster) recordOutcomes(block *types.Block) {
+	h, isSettled := &c.history, false
 	for item := range block.Items() {
+		if item.Kind != types.ItemSecondaryID {
+			isSettled = item.Outcome == types.OutcomeSettled
+		} else if c.Counters["secondary_id"]++; isSettled != (item.Outcome == types.OutcomeSecondaryIDUsed) {
+			c.reportViolation(PropertyExactlyOnce, "secondary ID %q has outcome %v at height %d, and its transfer has settled: %t",
+				item.ID, item.Outcome, block.Header.Height, isSettled)
+		}
 		if item.Outcome == types.OutcomeSecondaryIDUnused {
 			continue
 		}
@@ -133,7 +145,6 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 			h.outcomeHeights[item.Digest()] = block.Header.Height
 		}
 	}
-	c.replayEntries(block)
 }
 
 func (c *Cluster) replayEntries(block *types.Block) {

@@ -178,7 +178,7 @@ func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
 		if hasOutcome = result.Error.Code == apitypes.CodePruned; hasOutcome {
 			c.recordEvent("pruned_id", h)
 		}
-		if hasOutcome && !c.history.usedIDs[submitted.id] {
+		if hasOutcome && !c.history.usedIDs[submitted.id] && !c.hasUsedSecondaryID(submitted) {
 			c.reportViolation(PropertyExactlyOnce, "%v refused a new ID: %v", h, result.Error)
 		}
 		return hasOutcome
@@ -186,6 +186,13 @@ func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
 	outcome := result.Outcomes[0]
 	if expectedHeight != 0 && expectedHeight <= response.Height && outcome.Height != expectedHeight {
 		c.reportViolation(PropertyExactlyOnce, "%v answered %+v, and the first outcome is at height %d", h, outcome, expectedHeight)
+	}
+	if problem := outcome.Error; problem != nil && expectedHeight == 0 &&
+		(problem.Code == apitypes.CodeDuplicatePayment || problem.Code == apitypes.CodePruned) {
+		if c.recordEvent("refused_secondary_id", h); !c.hasUsedSecondaryID(submitted) && !c.history.usedIDs[submitted.id] {
+			c.reportViolation(PropertyExactlyOnce, "%v refused a new payment: %v", h, problem)
+		}
+		return true
 	}
 	if outcome.HasReceipt() && outcome.Height <= prunedHeight {
 		c.recordEvent("archived_receipt", h)

@@ -112,7 +112,7 @@ func TestRandomFaults(t *testing.T) {
 		"repeated_id", "pruned_id", "archived_receipt", "peer_lookup", "unknown_history", "third_restored",
 		"quorum_restored", "former_founder_restored", "disk_confirmed",
 		"permit_majority", "permit_mass_restart", "required_wait", "false_confirmation", "store_slow", "store_down",
-		"store_emptied", "store_rolled_back", "upgrade")
+		"store_emptied", "store_rolled_back", "upgrade", "secondary_id", "refused_secondary_id")
 }
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }

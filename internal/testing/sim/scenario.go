@@ -56,7 +56,7 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
-		Seed: seed, Trace: trace, Stakes: drawStakes(random), HasVariants: true,
+		Seed: seed, Trace: trace, Stakes: drawStakes(random), HasVariants: true, HasSecondaryIDs: true,
 		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
 		JobDuration: drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 	}
