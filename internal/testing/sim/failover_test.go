@@ -79,20 +79,30 @@ func TestFormerHostDoesNotContinueItsEra(t *testing.T) {
 	}
 }
 
-func TestRestartedPrimaryAndARestoredValidatorDoNotFork(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{25, 15, 30, 30}})
+var restartedPrimaryStakes = []uint64{25, 15, 30, 30}
+
+// restartPrimaryBesideARestoredValidator lets the standby of validator 0 finalize blocks. It then isolates a quorum
+// that lacks them: the primary, the lagging validator 1, and the restored validator 2.
+func (s *Script) restartPrimaryBesideARestoredValidator() (heal func()) {
+	s.t.Helper()
 	primary, lagging, restored := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 	standby := s.registerPairs(0)[0]
 	restore := planRestore(restored)
 	primary.Kill()
 	s.WaitForRole(peers.RoleActive, standby)
-	heal := s.Isolate(primary, lagging)
+	heal = s.Isolate(primary, lagging)
 	s.WaitForBlocks(3, standby, restored)
 	heal()
 	heal = s.Isolate(standby, s.Hosts[3])
 	restore()
 	primary.Start()
-	s.requireWaitFor(20*Slot, restored)
+	return heal
+}
+
+func TestRestartedPrimaryAndARestoredValidatorDoNotFork(t *testing.T) {
+	s := startScript(t, Config{Stakes: restartedPrimaryStakes})
+	heal := s.restartPrimaryBesideARestoredValidator()
+	s.requireWaitFor(20*Slot, s.Hosts[2])
 	heal()
 	s.CheckConvergence()
 }

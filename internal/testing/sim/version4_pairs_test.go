@@ -3,41 +3,39 @@ package sim
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
 )
 
 // These tests run the failover of protocol version 4, and can be deleted with its recovery.
 
-func TestFormerHostOfALargeValidatorDoesNotRelyOnItsDigest(t *testing.T) {
-	s := startVersion4Script(t, Config{Stakes: []uint64{40, 30, 10, 10, 10}})
-	former, lagging, second := s.Hosts[0], s.Hosts[1], s.AddHost(0)
-	former.Kill()
-	second.Restore(former.TakeBackup())
-	second.Start()
-	s.WaitForRole(peers.RoleActive, second)
-	heal := s.Isolate(former, lagging)
+// requireWaitOnFormerHost lets the second host of validator 0 finalize blocks without validator 1, and then restarts the former one.
+func (s *Script) requireWaitOnFormerHost(second *Host) {
+	s.t.Helper()
+	former := s.Hosts[0]
+	heal := s.Isolate(former, s.Hosts[1])
 	s.WaitForBlocks(3, second)
 	second.Kill()
-	former.Start()
-	s.requireNoSignatureFor(20*Slot, former)
+	for range 2 {
+		former.Kill()
+		former.Start()
+		s.requireNoSignatureFor(20*Slot, former)
+	}
 	heal()
 	s.CheckConvergence()
 }
 
+func TestFormerHostOfALargeValidatorDoesNotRelyOnItsDigest(t *testing.T) {
+	s := startVersion4Script(t, Config{Stakes: []uint64{40, 30, 10, 10, 10}})
+	_, second := s.moveToSecondHost()
+	s.requireWaitOnFormerHost(second)
+}
+
 func TestRestartedPrimaryClaimsNoCurrentState(t *testing.T) {
-	s := startVersion4Script(t, Config{Stakes: []uint64{25, 15, 30, 30}})
-	primary, lagging, restored := s.Hosts[0], s.Hosts[1], s.Hosts[2]
-	standby := s.registerPairs(0)[0]
-	restore := planRestore(restored)
-	primary.Kill()
-	s.WaitForRole(peers.RoleActive, standby)
-	heal := s.Isolate(primary, lagging)
-	s.WaitForBlocks(3, standby, restored)
-	heal()
-	heal = s.Isolate(standby, s.Hosts[3])
-	restore()
-	primary.Start()
-	s.requireNoSignatureFor(20*Slot, primary, restored)
+	s := startVersion4Script(t, Config{Stakes: restartedPrimaryStakes})
+	heal := s.restartPrimaryBesideARestoredValidator()
+	s.requireNoSignatureFor(20*Slot, s.Hosts[0], s.Hosts[2])
 	heal()
 	s.CheckConvergence()
 }
@@ -118,4 +116,26 @@ func TestRelayedPrimaryDoesNotDisplaceAConnectedInstanceThatVotes(t *testing.T) 
 		t.Fatal("validator 2 prefers the relayed primary, expected the connected instance that votes")
 	}
 	s.requireSteadyFinality()
+}
+
+// The process with the replaced key follows the blocks of the second host, so its tip shows no missed view.
+func TestFormerHostWithAReplacedTransportKeyDoesNotRelyOnItsDigest(t *testing.T) {
+	for name, receivesQueries := range map[string]bool{"stores later proofs": true, "stores only blocks": false} {
+		t.Run(name, func(t *testing.T) {
+			s := startVersion4Script(t, Config{Stakes: []uint64{40, 30, 30}})
+			former := s.Hosts[0]
+			s.SubmitOperation(0, s.installNewTransportKey())
+			s.WaitForRole(peers.RoleObserver, former)
+			s.Drop(func(m *Message) bool { return m.To == former && m.Kind == wire.KindQuery })
+			second := s.AddHost(0)
+			former.Pause()
+			s.restoreAndRecover(second, former.TakeBackup())
+			former.Resume()
+			s.WaitForBlocks(3, s.Hosts...)
+			if receivesQueries {
+				s.Deliver(s.Hosts[1], wire.KindQuery, &protocol.Query{Nonce: 1}, former)
+			}
+			s.requireWaitOnFormerHost(second)
+		})
+	}
 }
