@@ -16,6 +16,7 @@ const (
 	// PermitMajority needs a quorum, in which registered incarnations hold over half of all stake.
 	PermitMajority
 	// PermitMassRestart needs Parameters.MassRestartPercent of the stake, and one registered incarnation.
+	// The thresholds of PermitMajority also complete it.
 	PermitMassRestart
 )
 
@@ -78,6 +79,12 @@ func (t PermitThresholds) IsPermit(kind PermitKind, registeredStake, candidateSt
 	case PermitMajority:
 		return t.Set.IsQuorum(stake) && registeredStake >= t.GetMajorityStake()
 	default:
-		return t.MassRestartPercent > 0 && stake >= t.GetMassRestartStake() && registeredStake > 0
+		// Safety rests on the thresholds, and not on the kind that a leader has named.
+		return t.IsMassRestart(registeredStake, candidateStake) || t.IsPermit(PermitMajority, registeredStake, candidateStake)
 	}
+}
+
+// IsMassRestart is like IsPermit for the thresholds that only PermitMassRestart accepts.
+func (t PermitThresholds) IsMassRestart(registeredStake, candidateStake uint64) bool {
+	return t.MassRestartPercent > 0 && registeredStake+candidateStake >= t.GetMassRestartStake() && registeredStake > 0
 }

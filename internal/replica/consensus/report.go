@@ -113,5 +113,9 @@ func (e *Engine) findPhase() timeline.Phase {
 }
 
 func formatShare(stake uint64, set *types.ValidatorSet) string {
-	return fmt.Sprintf("%.2f%%", 100*float64(stake)/float64(set.TotalStake()))
+	percent := 100 * float64(stake) / float64(set.TotalStake())
+	if stake > 0 {
+		percent = max(percent, 0.01) // A share that is missing must not read as zero.
+	}
+	return fmt.Sprintf("%.2f%%", percent)
 }

@@ -21,7 +21,8 @@ func (c *Cluster) meetsThresholds(
 	case types.PermitMajority:
 		return 3*stake >= 2*total && 2*registeredStake > total
 	default:
-		return !c.config.DisablesMassRestart && 100*stake >= massRestartPercent*total && registeredStake > 0
+		return (!c.config.DisablesMassRestart && 100*stake >= massRestartPercent*total && registeredStake > 0) ||
+			c.meetsThresholds(set, types.PermitMajority, registered, signers)
 	}
 }
 

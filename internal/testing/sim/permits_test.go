@@ -161,3 +161,20 @@ func TestRestartedLeaderCountsEarlierFailedViews(t *testing.T) {
 		t.Errorf("the proposal has permit kind %v, expected majority", kind)
 	}
 }
+
+// The failed views make the leaders propose a mass restart, which the silent candidate would have to sign.
+func TestSilentCandidateFailsNoViewThatAMajorityCanPermit(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{26, 26, 38, 10}})
+	silent := s.Hosts[3]
+	s.Drop(func(m *Message) bool { return m.From == silent && (m.Kind == wire.KindShares || m.IsFromLeader()) })
+	undo := s.DropLeaderMessages()
+	rebootHosts(s.Hosts[2:])
+	s.WaitForView(s.Hosts[0].View()+5, s.Hosts...)
+	view := s.FindViewLedBy(s.Hosts[0], s.Hosts[0].View()+1)
+	s.WaitForView(view, s.Hosts[0])
+	undo()
+	s.WaitForBlocks(1, s.Hosts[0])
+	if finalView := s.Hosts[0].Replica().Chain.Finality().Header.View; finalView != view || s.Counters["permit_mass_restart"] == 0 {
+		t.Errorf("the next block is of view %d, expected %d under a mass restart: %v", finalView, view, s.Counters)
+	}
+}

@@ -52,11 +52,10 @@ func (c *Census) HasCandidates() bool { return c.candidateStake > 0 }
 
 // CanComplete reports whether the counted validators meet the thresholds of kind.
 func (c *Census) CanComplete(kind types.PermitKind) bool {
-	candidateStake := c.candidateStake
 	if kind == types.PermitMassRestart {
-		candidateStake -= c.markedStake
+		return c.thresholds.IsMassRestart(c.registeredStake, c.candidateStake-c.markedStake)
 	}
-	return c.thresholds.IsPermit(kind, c.registeredStake, candidateStake)
+	return c.thresholds.IsPermit(kind, c.registeredStake, c.candidateStake)
 }
 
 // CanCompleteAny reports whether they meet those of any kind.
@@ -81,7 +80,9 @@ func (c *Census) ChooseKind(view types.View, failedViewCount int) (kind types.Pe
 		return types.PermitOrdinary, true
 	case !c.CanComplete(types.PermitMassRestart):
 		return types.PermitMajority, c.CanComplete(types.PermitMajority)
-	case c.CanComplete(types.PermitMajority) && (failedViewCount < failedViewsBeforeMassRestart || view%2 == 0 || !c.canMassRestartHelp()):
+	// A mass restart is also complete with the thresholds of a majority permit, but marked standbys do not sign it.
+	case c.CanComplete(types.PermitMajority) &&
+		(failedViewCount < failedViewsBeforeMassRestart || (c.markedStake > 0 && view%2 == 0) || !c.canMassRestartHelp()):
 		return types.PermitMajority, true
 	}
 	return types.PermitMassRestart, true

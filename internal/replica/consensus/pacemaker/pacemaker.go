@@ -228,7 +228,7 @@ func (p *Pacemaker) findCause(in Input) cause {
 		return cause{reason: "the view is skipped"}
 	case view.refusal != "":
 		return cause{reason: view.refusal, isRefusal: true}
-	case p.isWaitingForPermit(in) && in.Now >= view.enteredAt+p.history.scaleLimit(p.tuning.PermitWait):
+	case p.isWaitingForPermit(in) && in.Now >= view.enteredAt+max(p.tuning.PermitWait, p.history.scaleLimit(p.tuning.IdleLimit)):
 		return cause{reason: "the leader reaches too few validators for a permit"}
 	case in.Now >= idleAt:
 		return cause{reason: "the leader makes no progress", isLate: true}
