@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type incarnation struct {
 	catchUp      fencing.CatchUp
 	// changeCount requests that change the signer's identity have not returned.
 	changeCount int
+	// sharedIDSwapCount counts the swaps since another process has shown the own ID.
+	sharedIDSwapCount int
 
 	// notice is the own one, and sentNotice its last broadcast encoding.
 	notice     fencing.Notice
@@ -48,6 +51,7 @@ type incarnation struct {
 
 func newIncarnation(shared *core, storage *storage) *incarnation {
 	i := &incarnation{core: shared, storage: storage, roster: fencing.NewRoster(shared.Peers)}
+	i.notice.StartTime = uint64(shared.ctx.Now().UnixNano())
 	shared.Peers.SetListener(i)
 	return i
 }
@@ -134,11 +138,28 @@ func (i *incarnation) handleTick() {
 	for _, node := range i.Peers.ListPairs() {
 		i.checkPair(node)
 	}
-	// Copies of one disk that share a store keep one ID until each has tried a swap, and peers ask only one to sign.
-	for _, instance := range i.Peers.ListInstances(i.Peers.SelfPeer().Node) {
-		if notice := i.roster.Describe(instance).Notice; notice != nil && notice.ID == i.signerState.ID && i.changeCount == 0 {
-			i.changeIdentity(func(fence *signer.Fence) { fence.SwapsDigest = true })
-		}
+	i.resolveSharedID()
+}
+
+// resolveSharedID leaves one of two connected processes that have the same ID. Copies of one disk that share a store
+// have it until each has tried a swap, and peers ask only one to sign. Copies of an unused devnet home, and of a
+// machine's memory, have a store each, so that both swaps succeed.
+func (i *incarnation) resolveSharedID() {
+	const swapCountBeforeNewID = 2
+	self, instances := i.Peers.SelfPeer(), i.Peers.ListInstances(i.Peers.SelfPeer().Node)
+	index := slices.IndexFunc(instances, func(instance peers.Instance) bool {
+		notice := i.roster.Describe(instance).Notice
+		return notice != nil && notice.ID == i.signerState.ID
+	})
+	if index < 0 {
+		i.sharedIDSwapCount = 0
+	} else if i.changeCount == 0 {
+		other := i.roster.Describe(instances[index])
+		isLater := cmp.Or(cmp.Compare(i.notice.StartTime, other.Notice.StartTime), cmp.Compare(self.Instance, other.Peer.Instance)) > 0
+		i.changeIdentity(func(fence *signer.Fence) {
+			fence.SwapsDigest, fence.EndsIncarnation = true, isLater && i.sharedIDSwapCount >= swapCountBeforeNewID
+		})
+		i.sharedIDSwapCount++
 	}
 }
 

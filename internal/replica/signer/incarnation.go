@@ -60,6 +60,8 @@ type Fence struct {
 	Confirmed types.IncarnationID
 	// SwapsDigest asks for a swap even if the watermarks are unchanged.
 	SwapsDigest bool
+	// EndsIncarnation asks for a new ID.
+	EndsIncarnation bool
 	// ReturnsToStore asks for an attempt to use the best configured store again.
 	ReturnsToStore bool
 }
@@ -321,6 +323,9 @@ func (s *Signer) applyFence(fence *Fence) error {
 			return err
 		}
 		s.createIncarnation(locationPersistent)
+	}
+	if fence.EndsIncarnation {
+		s.createIncarnation(own.location)
 	}
 	if fence.SwapsDigest {
 		s.savedFenced = nil

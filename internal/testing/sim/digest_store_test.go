@@ -159,3 +159,19 @@ func TestPersistentStoreKeepsAHaltThroughARestoreAndAReboot(t *testing.T) {
 		t.Errorf("the restored witness has role %v, expected halted", witness.Replica().Peers.Role())
 	}
 }
+
+// Each copy claims the incarnation of the genesis in a store of its own, so the key counts as Byzantine.
+func TestCopyOfAnUnusedDevnetHomeBecomesAStandby(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := NewScript(t, Config{Seed: seed, Exempt: []Property{PropertyContinuity}})
+		original, copied := s.Hosts[0], s.AddHost(0)
+		s.untrustedKeys.Add(0)
+		copied.provisionHome()
+		copied.Start()
+		s.WaitWithin(takeoverDeadline, "standby", func() bool { return copied.HasRole(peers.RoleStandby) })
+		if s.requireSteadyFinality(); !original.HasRole(peers.RoleActive) || s.Registry().Set.Era() != 0 {
+			t.Errorf("seed %d: the original has lost its registration%v", seed, (*hostSummary)(s.Cluster))
+		}
+	}
+}

@@ -16,6 +16,8 @@ type Notice struct {
 	signer.Identity
 	// IsImpaired says that the instance cannot vote, and that another instance of its key should replace it.
 	IsImpaired bool
+	// StartTime is that of the process, in Unix nanoseconds. Of two processes with one ID, the later one gives it up.
+	StartTime uint64
 	// Registration is the transaction that the instance wants a block to include, or empty.
 	Registration []byte
 }
@@ -24,6 +26,7 @@ type Notice struct {
 func (n *Notice) Code(c *codec.Coder) {
 	n.Identity.Code(c)
 	c.Bool(&n.IsImpaired)
+	c.Uint64(&n.StartTime)
 	c.Bytes(&n.Registration, maxRegistrationBytes)
 }
 
