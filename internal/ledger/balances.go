@@ -3,9 +3,11 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
@@ -143,9 +145,23 @@ func (t *balanceTable) addDelta(index uint32, delta uint64) {
 	t.editPage(index/balancesPerPage).addDelta(index, delta)
 }
 
-// applyBlock adds the deltas of the next block, which must not change afterwards.
-func (t *balanceTable) applyBlock(deltas deltaList) {
-	t.applyDeltas(deltas, 1)
+// applyBlock adds the deltas of the next block, which has rules.
+func (t *balanceTable) applyBlock(rules *types.Rules, deltas deltaList) {
+	if !rules.HasSectionParts {
+		t.applyDeltas(deltas, 1)
+		return
+	}
+	// The entry counts follow the balances, and are in another array.
+	countsOffset := deltaBytes * sort.Search(deltas.countRecords(), func(position int) bool {
+		index, _ := deltas.getRecord(position)
+		return index >= stateproof.FirstCountIndex
+	})
+	parallel.Run(deltas.countRecords() >= minParallelItems,
+		func() { t.applyDeltas(deltas[:countsOffset], 1) }, func() { t.applyDeltas(deltas[countsOffset:], 1) })
+}
+
+// recordFlush adds the deltas of the last applied block to the list for snapshots. They must not change afterwards.
+func (t *balanceTable) recordFlush(deltas deltaList) {
 	t.lastFlush.next = &flushRecord{deltas: deltas}
 	t.lastFlush = t.lastFlush.next
 }

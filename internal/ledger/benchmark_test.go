@@ -176,6 +176,7 @@ func BenchmarkSnapshot(b *testing.B) {
 			restored := testnet.Must(ledger.OpenDeferred(w.Genesis, w.Scheme, nil, nil))
 			times.timeCall(b, "restore", func() error { return restored.Restore(bytes.NewReader(encoded), snapshot.Root) })
 			b.ReportMetric(float64(len(encoded))/1e6, "snapshot-MB")
+			b.ReportMetric(float64(len(encodeIncrement(l.Snapshot(), snapshot)))/1e6, "increment-MB")
 		}
 		for _, name := range []string{"begin", "write", "restore"} {
 			b.ReportMetric(times[name].longest.Seconds()*1000, "max-"+name+"-ms")

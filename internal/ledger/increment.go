@@ -77,11 +77,13 @@ func applyIncrement(increment StoredIncrement, base *state, balances *balanceTab
 	}
 	balances.grow(s.registry.balanceCount)
 	for height := base.height + 1; height <= s.height; height++ {
-		deltas := deltaList(s.deltas[height%stripeCount].data)
-		if height+stripeCount <= s.height {
-			if deltas, err = readDeltas(increment.Source, s.registry.balanceCount); err != nil {
-				return nil, fmt.Errorf("deltas of block %d: %w", height, err)
-			}
+		if height+stripeCount > s.height {
+			balances.applyBlock(s.registry.Rules(), s.deltas[height%stripeCount].data)
+			continue
+		}
+		deltas, err := readDeltas(increment.Source, s.registry.balanceCount)
+		if err != nil {
+			return nil, fmt.Errorf("deltas of block %d: %w", height, err)
 		}
 		balances.applyDeltas(deltas, 1)
 	}

@@ -185,6 +185,7 @@ func (l *Ledger) flushDeltas() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.balances.grow(l.head.registry.balanceCount)
-	l.balances.applyBlock(deltas)
+	l.balances.applyBlock(l.head.registry.Rules(), deltas)
+	l.balances.recordFlush(deltas)
 	l.spare, l.unflushed = l.unflushed, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
@@ -127,15 +128,19 @@ func (s *state) seal(balances *balanceTable, unflushed []*overlay) {
 		return
 	}
 	stripe := uint32(s.height % stripeCount)
-	var stripeDeltas deltaList
-	for _, layer := range unflushed {
-		stripeDeltas = appendStripeDeltas(stripeDeltas, layer.deltas, stripe)
+	sealPages := func() {
+		var stripeDeltas deltaList
+		for _, layer := range unflushed {
+			stripeDeltas = appendStripeDeltas(stripeDeltas, layer.deltas, stripe)
+		}
+		s.sealStripe(stripe, balances.hashStripe(stripe, stripeDeltas))
 	}
-	s.sealStripe(stripe, balances.hashStripe(stripe, stripeDeltas))
-	s.deltas[stripe].seal()
-	if block := s.ids.findNewestBlock(s.height); block != nil {
-		block.digests.seal()
+	sealIDs := func() {
+		if block := s.ids.findNewestBlock(s.height); block != nil {
+			block.digests.seal()
+		}
 	}
+	parallel.Run(len(s.deltas[stripe].data) >= minParallelItems*deltaBytes, s.deltas[stripe].seal, sealIDs, sealPages)
 	if s.registry.Revision == s.height {
 		s.registrySection.data = codec.Encode((*registryRecord)(s.registry))
 		s.registrySection.seal()

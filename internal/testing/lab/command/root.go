@@ -76,7 +76,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.Rate, "rate", p.Rate, "transfers per second, over all shards")
 	flags.IntVar(&p.TransfersPerTransaction, "transfers-per-transaction", p.TransfersPerTransaction, "transfers under one signature")
 	flags.IntVar(&p.TransactionsPerRequest, "transactions-per-request", 0, "request size (default 5 ms of load)")
-	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of senders and receivers")
+	flags.Float64Var(&p.Skew, "skew", p.Skew, "Zipf exponent of senders and receivers; 0 is uniform")
 	flags.Float64Var(&p.HotRatio, "hot-ratio", p.HotRatio, "additional share of senders and receivers that are the busiest account")
 	flags.Float64Var(&p.BurstFactor, "burst-factor", p.BurstFactor, "multiplier of the rate during a burst")
 	flags.DurationVar(&p.BurstInterval.Duration, "burst-interval", p.BurstInterval.Duration, "period of the bursts")

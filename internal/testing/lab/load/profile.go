@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -25,7 +26,7 @@ type Profile struct {
 	TransfersPerTransaction int     `toml:"transfers_per_transaction"`
 	// TransactionsPerRequest, unless 0, splits the payments of one tick into several requests.
 	TransactionsPerRequest int `toml:"transactions_per_request"`
-	// Skew is the exponent of the Zipf distribution of senders and receivers.
+	// Skew is the exponent of the Zipf distribution of senders and receivers, or 0 for a uniform one.
 	Skew float64 `toml:"skew"`
 	// HotRatio is the additional share of senders and receivers that are the busiest account.
 	HotRatio float64 `toml:"hot_ratio"`
@@ -86,7 +87,7 @@ func (p *Profile) Validate() error {
 		checkRange("rate", p.Rate, 0, maxRate),
 		checkRange("transfers_per_transaction", p.TransfersPerTransaction, 1, types.MaxTransfersPerTransaction),
 		checkRange("transactions_per_request", p.TransactionsPerRequest, 0, 1_000_000),
-		checkRange("skew", p.Skew, 1.001, 10),
+		checkRange("skew", cmp.Or(p.Skew, 10), 1.001, 10),
 		checkRange("hot_ratio", p.HotRatio, 0, 1),
 		checkRange("burst_factor", p.BurstFactor, 1, maxBurstFactor),
 		checkRange("burst_interval", p.BurstInterval.Duration, tickInterval, 24*time.Hour),

@@ -117,7 +117,11 @@ func (w *workload) drawChance(probability float64) bool {
 
 func (w *workload) drawAccountIndex() uint32 {
 	var rank uint64
-	if !w.drawChance(w.profile.HotRatio) {
+	switch {
+	case w.drawChance(w.profile.HotRatio):
+	case w.profile.Skew == 0:
+		rank = w.random.Uint64N(uint64(len(w.accounts.changes)))
+	default:
 		rank = w.zipf.Uint64()
 	}
 	return uint32(rank * rankMultiplier % uint64(len(w.accounts.changes)))
