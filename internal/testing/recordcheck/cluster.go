@@ -153,6 +153,8 @@ func startCluster() {
 	initializeModel(must(os.ReadFile(genesisPath)))
 	must(0, os.MkdirAll(filepath.Join(*directory, "hosts"), 0o700))
 	must(runCommand("cp", "-a", getHome(pairPrimary), getHome(pairSecondary)))
+	// The data of an unused devnet home would make the copy a registered incarnation too.
+	must(0, os.RemoveAll(getDataDirectory(pairSecondary)))
 	// The observer gets an unused validator key, which "marrow-lab node" requires.
 	must(runCommand(program, "init", "--home", getHome(observerInstance)))
 	must(runCommand("cp", genesisPath, getHome(observerInstance)))
