@@ -49,6 +49,8 @@ type instance struct {
 	isCandidate atomic.Bool
 	// hasDamagedDisk is set from a restore, an erasure or a corruption until the instance is active again.
 	hasDamagedDisk atomic.Bool
+	// These change the configuration at the next start.
+	keepsAllIDs, omitsDigestStore, omitsArchive bool
 	// startTime is in Unix milliseconds.
 	startTime atomic.Int64
 	// status is the latest sample, or nil after a failed request.
@@ -188,18 +190,20 @@ func startObserver() {
 
 func writeConfig(node int) {
 	config := fmt.Sprintf("version = 1\npeer_listen = %q\napi_listen = %q\n", getPeerAddress(node), getAPIAddress(node))
-	if !instances[node].usesPreviousRelease.Load() {
-		if node < *persistentStoreCount {
+	if target := &instances[node]; !target.usesPreviousRelease.Load() {
+		config += fmt.Sprintf("keep_all_ids = %v\n", target.keepsAllIDs)
+		hasArchive := node < *archiveCount && !target.omitsArchive
+		if node < *persistentStoreCount && !target.omitsDigestStore {
 			config += fmt.Sprintf("digest_store = %q\n", getDigestStore(node))
 		}
-		if node < *archiveCount && *bucketURL != "" {
+		if hasArchive && *bucketURL != "" {
 			config += fmt.Sprintf(
 				"archive = \"%s/%d\"\narchive_credentials_file = %q\n",
 				*bucketURL,
 				node,
 				*bucketCredentials,
 			)
-		} else if node < *archiveCount {
+		} else if hasArchive {
 			config += fmt.Sprintf("archive = %q\n", getArchiveDirectory(node))
 		}
 	}
@@ -317,7 +321,7 @@ func stopCluster() {
 
 // clearTmpfs deletes the tmpfs digest of one instance, as a reboot does.
 func clearTmpfs(node int) {
-	if node >= *persistentStoreCount {
+	if node >= *persistentStoreCount || instances[node].omitsDigestStore {
 		instances[node].isCandidate.Store(true)
 	}
 	if loaded, err := home.Load(getHome(node)); err == nil {

@@ -54,6 +54,16 @@ func eraseNode(node int, hold time.Duration) {
 	restoreNode(node, hold)
 }
 
+// restoreFromPeer gives a node the data of another member's node, which has kept other IDs, without its watermarks.
+func restoreFromPeer(node int, hold time.Duration) {
+	peer := (node + 1 + rand.IntN(firstColdHost-1)) % firstColdHost
+	logEvent("  data of node %d", peer)
+	must(0, os.RemoveAll(getBackupDirectory(node)))
+	_, _ = runCommand("cp", "-a", getDataDirectory(peer), getBackupDirectory(node))
+	must(0, os.RemoveAll(filepath.Join(getBackupDirectory(node), "watermarks")))
+	restoreNode(node, hold)
+}
+
 // restoreByCommand follows the runbook's backup and restore.
 func restoreByCommand(node int, hold time.Duration) {
 	backup := filepath.Join(*directory, "command-backup")

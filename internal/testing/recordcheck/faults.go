@@ -47,6 +47,8 @@ var faultKinds = map[string]faultKind{
 	"store-outage":    {inject: failDigestStore, needsVersion5: true, usesRegistration: true},
 	"restore":         {inject: restoreNode, usesRegistration: true, losesHistory: true},
 	"restore-command": {inject: restoreByCommand, needsVersion5: true, usesRegistration: true, losesHistory: true},
+	"foreign-restore": {inject: restoreFromPeer, needsVersion5: true, usesRegistration: true, losesHistory: true},
+	"reconfigure":     {inject: reconfigureNode, needsVersion5: true, usesRegistration: true, losesHistory: true},
 	"erase":           {inject: eraseNode, usesRegistration: true, losesHistory: true},
 	"crash-loop":      {inject: crashRepeatedly, usesRegistration: true, losesHistory: true},
 	"corrupt":         {inject: corruptNode, usesRegistration: true, losesHistory: true},
@@ -164,6 +166,17 @@ func killNode(node int, hold time.Duration) {
 func terminateNode(node int, _ time.Duration) {
 	stopNode(node, syscall.SIGTERM)
 	restartNodes(node)
+}
+
+// reconfigureNode restarts a node with or without one of its optional settings.
+func reconfigureNode(node int, _ time.Duration) {
+	target := &instances[node]
+	setting := pickRandom([]*bool{&target.keepsAllIDs, &target.omitsDigestStore, &target.omitsArchive})
+	*setting = !*setting
+	logEvent("  keep_all_ids=%v, without digest_store=%v, without archive=%v",
+		target.keepsAllIDs, target.omitsDigestStore, target.omitsArchive)
+	target.isCandidate.Store(true)
+	terminateNode(node, 0)
 }
 
 func rebootNode(node int, hold time.Duration) {
