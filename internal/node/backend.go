@@ -3,15 +3,16 @@ package node
 import (
 	"context"
 
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
 // AddTransactions implements ingress.Node.
-func (n *node) AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
+func (n *node) AddTransactions(ctx context.Context, transactions []*mempool.Transaction, checkedHeight uint64) ([]error, error) {
 	return callOnLoop(ctx, n.loop, wire.PriorityBlock, func(respond func([]error)) {
-		respond(n.replica.Pool.Add(transactions, checkedHeight))
+		respond(n.replica.Pool.AddPrepared(transactions, checkedHeight))
 	})
 }
 

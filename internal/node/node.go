@@ -182,6 +182,7 @@ func (n *node) serve(index *history.Index) error {
 	submissions := ingress.New(ingress.Config{
 		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Node: n,
 		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Now: r.Context.Now,
+		CapacityFactor: ingress.ComputeCapacityFactor(),
 	})
 	r.Context.IDs = index
 	r.Chain.Subscribe(index.Publish)

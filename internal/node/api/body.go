@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy.
+	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy, unless that has a larger limit.
 	maxBodyBytesPerPolicy = 64 << 20
 	// A body is exempt up to maxUnchargedBytes, which holds a few transfers.
 	maxUnchargedBytes = 2 << 10
@@ -25,7 +26,7 @@ const (
 
 var (
 	errBodyTooLarge = apitypes.NewProblem(apitypes.CodeTooLarge, "the request body exceeds the limit of %d bytes", apitypes.MaxRequestBytes)
-	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the requests in progress exceed the limit of %d bytes", maxBodyBytesPerPolicy)
+	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the bodies of the requests in progress exceed the node's limit")
 
 	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )
@@ -75,9 +76,10 @@ func (b *meteredBody) chargeBytes(count int64) bool {
 		b.exchange.monitor.indexChargedBody(b.exchange)
 	}
 	b.exchange.chargeBody(count)
-	for p.bodyBytes.Add(count); p.bodyBytes.Load() > maxBodyBytesPerPolicy; {
+	limitBytes := max(p.maxBodyBytes, maxBodyBytesPerPolicy)
+	for p.bodyBytes.Add(count); p.bodyBytes.Load() > limitBytes; {
 		if !b.exchange.monitor.abortStalledBody(p) {
-			return chargedBytes*p.bodyCount.Load() <= maxBodyBytesPerPolicy && p.bodyBytes.Load() <= 2*maxBodyBytesPerPolicy
+			return chargedBytes*p.bodyCount.Load() <= limitBytes && p.bodyBytes.Load() <= 2*limitBytes
 		}
 	}
 	return true
@@ -106,21 +108,40 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 		}
 		return body, b.checkPrefix(body)
 	}
-	// The buffer grows only with the charged bytes.
-	var buffer bytes.Buffer
-	if _, err := buffer.ReadFrom(io.LimitReader(b, minBulkRequestBytes)); err != nil {
+	body, err := b.readUpTo(nil, minBulkRequestBytes, declaredBytes)
+	if err != nil {
 		return nil, err
 	}
-	if err := b.checkPrefix(buffer.Bytes()); err != nil {
+	if err := b.checkPrefix(body); err != nil {
 		// A client that cannot finish its write may never read the refusal.
 		_, _ = io.CopyN(io.Discard, b.source, apitypes.MaxRequestBytes)
 		return nil, err
 	}
-	if buffer.Len() < minBulkRequestBytes {
-		return buffer.Bytes(), nil
+	if len(body) < minBulkRequestBytes {
+		return body, nil
 	}
-	_, err := buffer.ReadFrom(b)
-	return buffer.Bytes(), err
+	return b.readUpTo(body, math.MaxInt, declaredBytes)
+}
+
+// readUpTo appends to body until it has maxBytes or the input ends. The buffer grows only with the charged
+// bytes, and not beyond declaredBytes unless that is negative.
+func (b *meteredBody) readUpTo(body []byte, maxBytes int, declaredBytes int64) ([]byte, error) {
+	for len(body) < maxBytes {
+		if len(body) == cap(body) {
+			capacity := max(bufferGrowthFactor*len(body), maxUnchargedBytes)
+			if declaredBytes >= int64(len(body)) {
+				capacity = min(capacity, int(declaredBytes)+1) // The last read needs a byte to report the end.
+			}
+			body = append(make([]byte, 0, capacity), body...)
+		}
+		count, err := b.Read(body[len(body):min(cap(body), maxBytes)])
+		if body = body[:len(body)+count]; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return body, nil
 }
 
 // postHandler returns the response to a request with body.

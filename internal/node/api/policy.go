@@ -51,6 +51,8 @@ type policy struct {
 	checkPrefix func(prefix []byte) error
 	// paceAnswer, unless nil, gets the answer to a body of sizeBytes before it is written, and may block.
 	paceAnswer func(ctx context.Context, sizeBytes int64, response any, err error)
+	// maxBodyBytes replaces maxBodyBytesPerPolicy if it is larger.
+	maxBodyBytes int64
 	// bodyBytes and bodyCount describe the large bodies of the requests in progress.
 	bodyBytes, bodyCount atomic.Int64
 	// chargedBodies is the stallMonitor's index of those that are arriving.
@@ -85,6 +87,7 @@ func (s *Server) newPolicies() policies {
 		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
 		download:  newReadPolicy("block downloads", maxBlockDownloads),
 	}
+	p.submit.maxBodyBytes = int64(s.config.Ingress.GetCapacityFactor()) * maxBodyBytesPerPolicy
 	p.submit.paceAnswer = newRefusalPacer(s.config.Genesis.SlotDuration()).paceAnswer
 	p.proofRead = &policy{limiter: p.pointRead.limiter, servesProofsInRecovery: true}
 	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)

@@ -148,14 +148,14 @@ func (in *Ingress) checkHistory(ctx context.Context, submissions group) (apitype
 // IDs. One with a known ID must not go: execution may have forgotten that ID.
 func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitypes.AtBlock) error {
 	open := submissions.listOpen()
-	selected, raws := open[:0], make([]types.RawTransaction, 0, len(open))
+	selected, raws := open[:0], make([]*mempool.Transaction, 0, len(open))
 	// The block time corrects a local clock that is behind.
 	now := slices.MaxFunc([]time.Time{in.config.Now(), at.BlockTime}, time.Time.Compare)
 	for _, transaction := range open {
 		if transaction.hasKnownID || at.BlockTime.After(transaction.raw.Expiry) {
 			continue
 		}
-		if transaction.problem = in.checkTransaction(&transaction.raw, at, now); transaction.problem == nil {
+		if transaction.problem = in.checkTransaction(&transaction.raw.RawTransaction, at, now); transaction.problem == nil {
 			selected, raws = append(selected, transaction), append(raws, transaction.raw)
 		}
 	}

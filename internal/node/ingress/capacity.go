@@ -2,15 +2,22 @@ package ingress
 
 import (
 	"context"
+	"runtime"
 	"slices"
 )
 
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
 
+// ComputeCapacityFactor returns the Config.CapacityFactor for this process: the cores beyond the first, from 1 to 4.
+func ComputeCapacityFactor() int { return min(max(runtime.GOMAXPROCS(0)-1, 1), 4) }
+
+// GetCapacityFactor returns what multiplies the limits on pending transfers.
+func (in *Ingress) GetCapacityFactor() int { return max(in.config.CapacityFactor, 1) }
+
 // IsFull reports whether any queue admits only the members below their share.
 func (in *Ingress) IsFull() bool {
-	return in.pending.weight.Load() >= maxSharedWeight || in.queue.isFull() || in.countExcessBytes() >= 0
+	return in.pending.weight.Load() >= int64(in.pending.maxSharedWeight) || in.queue.isFull() || in.countExcessBytes() >= 0
 }
 
 // countExcessBytes returns by how much the queued submissions exceed what the quota has left.

@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
@@ -32,8 +33,8 @@ const (
 
 // Node is what ingress needs from the replica's loop. Its methods are called concurrently.
 type Node interface {
-	// AddTransactions calls mempool.Pool.Add on the loop. It fails only if that call did not happen.
-	AddTransactions(ctx context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error)
+	// AddTransactions calls mempool.Pool.AddPrepared on the loop. It fails only if that call did not happen.
+	AddTransactions(ctx context.Context, transactions []*mempool.Transaction, checkedHeight uint64) ([]error, error)
 	// CallPeers sends all requests at once, and returns the reply of each node's ServeLookup, or nil if
 	// there is none in time. It may return once it has as many replies as requests that are not spare.
 	CallPeers(ctx context.Context, requests []PeerRequest) ([][]byte, error)
@@ -70,7 +71,7 @@ type Store interface {
 	ReadHistoryPath(height, laterHeight uint64) (types.HistoryPath, error)
 }
 
-// Config holds the dependencies of an Ingress. All are required.
+// Config holds the dependencies of an Ingress. All but CapacityFactor are required.
 type Config struct {
 	Genesis *types.Genesis
 	Scheme  bls.Scheme
@@ -80,6 +81,8 @@ type Config struct {
 	Node    Node
 	Quota   Quota
 	Now     func() time.Time
+	// CapacityFactor multiplies the limits on pending transfers. 0 means 1.
+	CapacityFactor int
 }
 
 // Ingress is safe for concurrent use.
@@ -107,7 +110,7 @@ func New(config Config) *Ingress {
 		finalized:      make(chan *ledger.Finalized, maxQueuedBlocks),
 		finalityProofs: finalityProofs,
 	}
-	in.pending = newPendingTable(in.describeBlock(coverage.Height, coverage.Slot))
+	in.pending = newPendingTable(in.describeBlock(coverage.Height, coverage.Slot), in.GetCapacityFactor())
 	in.tipReceivedAt.Store(new(config.Now()))
 	return in
 }
@@ -131,9 +134,7 @@ func (in *Ingress) Run(ctx context.Context) {
 	defer workers.Wait()
 	defer in.queue.close()
 	// Half of the cores remain for consensus under any offered load.
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		workers.Go(func() { in.runWorker(ctx) })
-	}
+	workers.Go(func() { in.runWorkers(ctx, max(1, runtime.GOMAXPROCS(0)/2)) })
 	var probes errgroup.Group
 	probes.SetLimit(1)
 	for {

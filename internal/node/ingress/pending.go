@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/crypto/merkle"
 	"marlowe.example/marrow/internal/base/fairshare"
-	"marlowe.example/marrow/internal/base/idfilter"
+	"marlowe.example/marrow/internal/base/idtable"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
 )
@@ -20,12 +20,13 @@ const expiredIDsPerGeneration = 1 << 18
 
 const (
 	// A pending transfer weighs 1 for each bytesPerWeight of its transaction's share, and at least 1.
-	bytesPerWeight = 48
-	// maxPendingWeight bounds the pending table to about 50 MB.
-	maxPendingWeight = 1 << 19
-	// maxSharedWeight bounds one member while others use the node too. A larger block would
-	// add more than a tenth of a second to their waits (journal/api-load.md).
-	maxSharedWeight = 1 << 17
+	// An individually signed transfer with a UUID weighs 1.
+	bytesPerWeight = 128
+	// baseMaxWeight bounds the pending table.
+	baseMaxWeight = 1 << 19
+	// baseMaxSharedWeight bounds one member while others use the node too. On two cores, a larger block
+	// would add more than a tenth of a second to their waits (journal/api-load.md).
+	baseMaxSharedWeight = 1 << 17
 )
 
 // outcomeBlock is what proves outcomes in one block. tree is nil for outcomes
@@ -75,11 +76,12 @@ func (p *pendingID) addTransaction(added []*types.RawTransaction) {
 // pendingTable holds the accepted IDs that have no final status. It keeps no
 // waiters per ID: a block resolves nearly all of them, so it wakes them all.
 type pendingTable struct {
-	count, weight atomic.Int64
+	count, weight              atomic.Int64
+	maxWeight, maxSharedWeight int
 
 	mutex   sync.RWMutex
 	at      apitypes.AtBlock
-	ids     map[types.IDDigest]*pendingID
+	ids     idtable.Table[types.IDDigest, pendingID]
 	weights fairshare.Counter
 	// wasShared means that several members had pending IDs before the last block.
 	wasShared bool
@@ -89,8 +91,8 @@ type pendingTable struct {
 	earlierWaiters, waiters waiterQueue
 }
 
-func newPendingTable(at apitypes.AtBlock) *pendingTable {
-	return &pendingTable{at: at, ids: make(map[types.IDDigest]*pendingID)}
+func newPendingTable(at apitypes.AtBlock, capacityFactor int) *pendingTable {
+	return &pendingTable{at: at, maxWeight: capacityFactor * baseMaxWeight, maxSharedWeight: capacityFactor * baseMaxSharedWeight}
 }
 
 // applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
@@ -100,19 +102,24 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	if at.Height <= t.at.Height {
 		return nil
 	}
-	if len(t.ids) > 0 {
+	if t.ids.Len() > 0 {
 		t.resolveIncluded(finalized)
 	}
 	t.wasShared, t.weights = t.weights.CountMembers() > 1, fairshare.Counter{}
-	for digest, entry := range t.ids {
+	var expired []types.IDDigest
+	for digest, entry := range t.ids.All() {
 		entry.hasMissedBlocks = entry.hasMissedBlocks || at.Height > max(t.at.Height, entry.checkedHeight)+1
 		if entry.isExpired = at.BlockTime.UnixMilli() > entry.expiryMilliseconds; entry.isExpired {
-			delete(t.ids, digest)
-			t.addExpired(digest)
+			expired = append(expired, digest)
 		} else {
 			t.weights.AddAmount(entry.member, entry.weight)
 		}
 	}
+	for _, digest := range expired {
+		t.ids.Delete(digest)
+		t.addExpired(digest)
+	}
+	t.ids.Shrink()
 	t.publishCounts()
 	t.at = at
 	return append(t.earlierWaiters.takeCohorts(), t.waiters.takeCohorts()...)
@@ -127,10 +134,10 @@ func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
 		}
 		return keys
 	})
-	for index, entry := range idfilter.FindPending(t.ids, finalized.Result.IDs) {
+	for index, entry := range t.ids.FindAll(finalized.Result.IDs) {
 		if code := finalized.Block.Results.Outcomes[index]; code != types.OutcomeDuplicate {
 			entry.outcome = outcome{block: block, index: uint32(index), code: code}
-			delete(t.ids, finalized.Result.IDs[index])
+			t.ids.Delete(finalized.Result.IDs[index])
 		}
 	}
 }
@@ -157,12 +164,12 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 	for _, s := range submissions {
 		s.at, s.checkedHeight, s.hasMissedBlocks = checkedAt, checkedAt.Height, false
 	}
-	var member string
+	t.ids.Prefetch(len(undecided), func(index int) types.IDDigest { return undecided[index].digest })
 	var source *transaction
 	var added []*types.RawTransaction
 	for index, item := range undecided {
 		item.isExpired = checkedAt.BlockTime.After(item.transaction.raw.Expiry)
-		if item.pending = t.ids[item.digest]; item.pending != nil {
+		if item.pending = t.ids.Get(item.digest); item.pending != nil {
 			item.pending.checkedHeight, item.pending.hasMissedBlocks = max(item.pending.checkedHeight, checkedAt.Height), false
 		}
 		// An item that was not forwarded, or has expired, still follows another transaction with its ID.
@@ -171,16 +178,13 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 		}
 		if item.pending == nil {
 			item.pending, entries[index].checkedHeight = &entries[index], checkedAt.Height
-			if member != string(item.transaction.raw.Member) {
-				member = string(item.transaction.raw.Member)
-			}
-			t.ids[item.digest], item.pending.member = item.pending, member
+			t.ids.Set(item.digest, item.pending)
+			item.pending.member = item.transaction.raw.MemberName
 			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
-			t.weights.AddAmount(member, item.pending.weight)
+			t.weights.AddAmount(item.pending.member, item.pending.weight)
 		}
 		if source != item.transaction {
-			// The copy lets the submission be freed.
-			source, added = item.transaction, []*types.RawTransaction{new(item.transaction.raw)}
+			source, added = item.transaction, []*types.RawTransaction{&item.transaction.raw.RawTransaction}
 		}
 		item.pending.addTransaction(added)
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())
@@ -246,7 +250,7 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, m
 				statuses[index] = types.StatusExpired
 			}
 		}
-		if entry := t.ids[digest]; entry != nil {
+		if entry := t.ids.Get(digest); entry != nil {
 			statuses[index] = types.StatusPending
 			entries[index] = entry
 		}
@@ -262,14 +266,14 @@ func (t *pendingTable) readTransactions(entry *pendingID) ([]*types.RawTransacti
 }
 
 func (t *pendingTable) publishCounts() {
-	t.count.Store(int64(len(t.ids)))
+	t.count.Store(int64(t.ids.Len()))
 	t.weight.Store(int64(t.weights.GetTotal()))
 }
 
 // hasCapacity requires mutex.
 func (t *pendingTable) hasCapacity(member string) bool {
 	isShared := t.wasShared || t.weights.CountMembers() > 1
-	return t.weights.HasCapacity(member, maxPendingWeight) && (!isShared || t.weights.GetAmount(member) < maxSharedWeight)
+	return t.weights.HasCapacity(member, t.maxWeight) && (!isShared || t.weights.GetAmount(member) < t.maxSharedWeight)
 }
 
 // listOverQuota returns the transactions of full members whose first IDs are
@@ -279,8 +283,8 @@ func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactio
 	defer t.mutex.RUnlock()
 	for _, transaction := range submissions.listOpen() {
 		digest, member := transaction.items[0].digest, transaction.raw.Member
-		hasQuota := ledger.CountsAsOperation(&transaction.raw) || quota.HasCapacity(member)
-		if hasCapacity := hasQuota && t.hasCapacity(string(member)); !hasCapacity && t.ids[digest] == nil {
+		hasQuota := ledger.CountsAsOperation(&transaction.raw.RawTransaction) || quota.HasCapacity(member)
+		if hasCapacity := hasQuota && t.hasCapacity(transaction.raw.MemberName); !hasCapacity && t.ids.Get(digest) == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

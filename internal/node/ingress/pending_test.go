@@ -21,21 +21,21 @@ func BenchmarkApplyBlock(b *testing.B) {
 	}
 	for b.Loop() {
 		b.StopTimer()
-		table := newPendingTable(client.AtBlock{})
+		table := newPendingTable(client.AtBlock{}, 1)
 		for index := 0; index < itemCount; index += nodeCount {
-			table.ids[finalized.Result.IDs[index]] = new(pendingID)
+			table.ids.Set(finalized.Result.IDs[index], new(pendingID))
 		}
 		b.StartTimer()
 		table.applyBlock(finalized, client.AtBlock{Height: 1})
-		if len(table.ids) > 0 {
-			b.Fatalf("%d IDs are unresolved", len(table.ids))
+		if table.ids.Len() > 0 {
+			b.Fatalf("%d IDs are unresolved", table.ids.Len())
 		}
 	}
 }
 
 func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		table := newPendingTable(client.AtBlock{})
+		table := newPendingTable(client.AtBlock{}, 1)
 		startWaiting := func() (*pendingID, chan struct{}) {
 			entry, finished := new(pendingID), make(chan struct{}, 1)
 			go func() {

@@ -18,11 +18,11 @@ const (
 	maxQueueDelay = time.Second
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
 	maxGroupItems = 1000
-	// groupInterval separates the starts of a worker's groups unless they are full. At
+	// groupInterval separates the starts of groups unless they are full. At
 	// 8,000 requests/s, 32 then share one signature batch, ID check and loop event.
 	groupInterval = 4 * time.Millisecond
 	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
-	// peers, so its worker starts the next group.
+	// peers, so the next group's admission starts.
 	maxAdmissionWait = 20 * time.Millisecond
 )
 
@@ -130,29 +130,31 @@ func (q *admissionQueue) close() {
 	}
 }
 
-// runWorker admits one group after another until ctx ends.
-func (in *Ingress) runWorker(ctx context.Context) {
-	var admissions sync.WaitGroup
-	defer admissions.Wait()
+// runWorkers admits groups until ctx ends. Up to workerCount have their signatures checked at once, while as many
+// earlier ones wait for their ID checks and the loop.
+func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	screening, admitting := make(chan struct{}, workerCount), make(chan struct{}, workerCount)
 	for {
 		select {
 		case <-in.queue.wakeup:
 		case <-ctx.Done():
 			return
 		}
-		start, done := time.Now(), make(chan struct{})
+		screening <- struct{}{}
 		submissions, hasMore := in.queue.popGroup()
-		in.screenTransactions(submissions)
-		admissions.Go(func() {
-			defer close(done)
+		workers.Go(func() {
+			in.screenTransactions(submissions)
+			admitting <- struct{}{}
+			<-screening
+			release := sync.OnceFunc(func() { <-admitting })
+			defer release()
+			defer time.AfterFunc(maxAdmissionWait, release).Stop()
 			in.admitGroup(ctx, submissions)
 		})
-		select {
-		case <-done:
-		case <-time.After(maxAdmissionWait):
-		}
 		if !hasMore {
-			time.Sleep(groupInterval - time.Since(start))
+			time.Sleep(groupInterval)
 		}
 	}
 }

@@ -48,14 +48,14 @@ func TestQueuedSubmissionFailsAfterItsDelayOrAtShutdown(t *testing.T) {
 }
 
 func TestMemberMayFillThePendingTableOnlyWhileItIsAlone(t *testing.T) {
-	table := newPendingTable(apitypes.AtBlock{})
-	if table.weights.AddAmount("flood", maxSharedWeight); !table.hasCapacity("flood") {
-		t.Error("a member that is alone was refused below maxPendingWeight")
+	table := newPendingTable(apitypes.AtBlock{}, 1)
+	if table.weights.AddAmount("flood", baseMaxSharedWeight); !table.hasCapacity("flood") {
+		t.Error("a member that is alone was refused below baseMaxWeight")
 	}
 	if table.weights.AddAmount("acme", 1); table.hasCapacity("flood") {
-		t.Error("a member was admitted above maxSharedWeight while another has pending transfers")
+		t.Error("a member was admitted above baseMaxSharedWeight while another has pending transfers")
 	}
-	if table.weights.AddAmount("flood", 4*maxPendingWeight); !table.hasCapacity("acme") {
+	if table.weights.AddAmount("flood", 4*baseMaxWeight); !table.hasCapacity("acme") {
 		t.Error("a member below its share was refused")
 	}
 }

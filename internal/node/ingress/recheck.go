@@ -37,7 +37,7 @@ func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 	for index := range s.transactions {
 		transaction := &s.transactions[index]
 		isPending := transaction.isForwarded && !slices.ContainsFunc(transaction.items, func(i item) bool { return !i.isTracked() })
-		if isPending && in.config.Ledger.CheckTransaction(transaction.raw) != nil {
+		if isPending && in.config.Ledger.CheckTransaction(transaction.raw.RawTransaction) != nil {
 			transaction.isForwarded, hasReopened = false, true
 		}
 	}

@@ -11,8 +11,8 @@ import (
 // addItems appends the primary items of transaction to s.items, which has the capacity for them.
 func (s *submission) addItems(transaction *transaction) {
 	firstIndex := len(s.items)
-	for _, raw := range transaction.raw.Items() {
-		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: raw.Digest()}
+	for index, raw := range transaction.raw.Items() {
+		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: transaction.raw.IDs[index]}
 		if raw.Kind == types.ItemSecondaryID {
 			transfer := &s.items[len(s.items)-1]
 			transfer.secondaryIDs = append(transfer.secondaryIDs, added)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
@@ -40,8 +41,11 @@ func (s *submission) hasStateRefusal() bool {
 	return false
 }
 
+// malformedTransaction is the raw field of a transaction that cannot be parsed.
+var malformedTransaction = new(mempool.Transaction)
+
 type transaction struct {
-	raw     types.RawTransaction
+	raw     *mempool.Transaction
 	items   []item
 	problem *apitypes.Problem
 	// isForwarded means that the mempool took the transaction.
@@ -101,10 +105,14 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), apitypes.MaxTransactionsPerRequest)
 	}
 	s, itemCount := &submission{transactions: make([]transaction, len(encoded))}, 0
+	previous := malformedTransaction
 	for index := range s.transactions {
-		transaction := &s.transactions[index]
-		transaction.raw, transaction.problem = apitypes.ParseTransaction(encoded[index])
-		itemCount += transaction.raw.ItemCount
+		raw, problem := apitypes.ParseTransaction(encoded[index])
+		s.transactions[index] = transaction{raw: malformedTransaction, problem: problem}
+		if itemCount += raw.ItemCount; problem == nil && itemCount <= apitypes.MaxTransfersPerRequest {
+			previous = mempool.NewTransaction(&raw, previous)
+			s.transactions[index].raw = previous
+		}
 		s.sizeBytes += int64(len(encoded[index]))
 	}
 	if itemCount > apitypes.MaxTransfersPerRequest {
@@ -113,7 +121,7 @@ func parseSubmission(encoded [][]byte) (*submission, error) {
 	s.items = make([]item, 0, itemCount)
 	for _, transaction := range (group{s}).listOpen() {
 		if s.member == "" {
-			s.member = string(transaction.raw.Member)
+			s.member = transaction.raw.MemberName
 		}
 		s.addItems(transaction)
 	}

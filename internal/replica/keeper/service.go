@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxIDsPerRequest exceeds the items of the largest transaction, and of a bundle of small ones.
-	maxIDsPerRequest = 4096
+	// MaxIDsPerRequest exceeds the items of the largest transaction.
+	MaxIDsPerRequest = 4096
 	// maxRequestsPerPeer exceeds the bundles of a full forwarding window.
 	maxRequestsPerPeer = 256
 )
@@ -73,7 +73,7 @@ func (r *request) Code(c *codec.Coder) {
 	c.Uint64(&r.height)
 	r.blockHash.Code(c)
 	c.Uint8((*uint8)(&r.scope))
-	codec.SliceFunc(c, &r.ids, maxIDsPerRequest, func(id *types.IDDigest) { c.Fixed(id[:]) })
+	codec.SliceFunc(c, &r.ids, MaxIDsPerRequest, func(id *types.IDDigest) { c.Fixed(id[:]) })
 }
 
 func (r *request) buildSignedMessage(genesisHash types.Hash) []byte {
@@ -87,7 +87,7 @@ type response struct {
 }
 
 func (r *response) Code(c *codec.Coder) {
-	if codec.SliceFunc(c, &r.usedIndexes, maxIDsPerRequest, c.Uint16); len(r.usedIndexes) == 0 {
+	if codec.SliceFunc(c, &r.usedIndexes, MaxIDsPerRequest, c.Uint16); len(r.usedIndexes) == 0 {
 		c.Fixed(r.signature[:])
 	}
 }

@@ -44,19 +44,34 @@ type attesting struct {
 
 // buildBundles divides entries, and keeps the order of each member's.
 func (p *Pool) buildBundles(entries []*entry) (bundles []*bundle) {
-	getKey, open := p.selectBundleKeys(entries), map[bundleKey]*bundle{}
+	getKey, open, maxBytes := p.selectBundleKeys(entries), map[bundleKey]*bundle{}, p.selectBundleBytes(entries)
 	for _, next := range entries {
-		key, sizeBytes := getKey(next), len(next.transaction.Bytes)
+		key, sizeBytes, itemCount := getKey(next), len(next.transaction.Bytes), next.transaction.ItemCount
 		last := open[key]
-		if last == nil || last.sizeBytes+sizeBytes > p.tuning.BundleBytes || next.isolation == isolationTransaction {
+		isFull := last == nil || last.sizeBytes+sizeBytes > maxBytes || last.itemCount+itemCount > keeper.MaxIDsPerRequest
+		if isFull || next.isolation == isolationTransaction {
 			last = &bundle{bundleKey: key, changedAt: p.ctx.Elapsed()}
 			if bundles = append(bundles, last); next.isolation != isolationTransaction {
 				open[key] = last
 			}
 		}
 		last.entries, last.sizeBytes = append(last.entries, next), last.sizeBytes+sizeBytes
+		last.itemCount += itemCount
 	}
 	return bundles
+}
+
+// selectBundleBytes gives many entries larger bundles, because each costs a request to a keeper and a signature.
+// A batch still holds one with its attestations.
+func (p *Pool) selectBundleBytes(entries []*entry) int {
+	totalBytes, batchBytes := 0, p.tuning.LocalBatchBytes
+	for _, next := range entries {
+		totalBytes += len(next.transaction.Bytes)
+	}
+	if p.peers.IsWideArea() {
+		batchBytes = p.tuning.WideAreaBatchBytes
+	}
+	return max(min(totalBytes/maxUrgentBundles, batchBytes*15/16), p.tuning.BundleBytes)
 }
 
 func (p *Pool) selectBundleKeys(entries []*entry) (getKey func(*entry) bundleKey) {
@@ -67,21 +82,22 @@ func (p *Pool) selectBundleKeys(entries []*entry) (getKey func(*entry) bundleKey
 	isLocal := map[string]bool{}
 	var remoteMembers []string
 	for _, next := range entries {
-		if _, isKnown := isLocal[next.member]; !isKnown {
-			if isLocal[next.member] = p.keepers.CanAttestLocally(next.member); !isLocal[next.member] {
-				remoteMembers = append(remoteMembers, next.member)
+		member := next.transaction.MemberName
+		if _, isKnown := isLocal[member]; !isKnown {
+			if isLocal[member] = p.keepers.CanAttestLocally(member); !isLocal[member] {
+				remoteMembers = append(remoteMembers, member)
 			}
 		}
 	}
 	mixesMembers := len(remoteMembers) > 1 && p.keepers.PrefersArchiveNodes(remoteMembers)
 	return func(next *entry) bundleKey {
 		switch {
-		case !registry.NeedsKeeper(&next.transaction):
+		case !registry.NeedsKeeper(&next.transaction.RawTransaction):
 			return bundleKey{}
-		case mixesMembers && next.isolation == isolationNone && !isLocal[next.member]:
+		case mixesMembers && next.isolation == isolationNone && !isLocal[next.transaction.MemberName]:
 			return bundleKey{needsKeeper: true}
 		}
-		return bundleKey{needsKeeper: true, member: next.member}
+		return bundleKey{needsKeeper: true, member: next.transaction.MemberName}
 	}
 }
 
@@ -92,9 +108,9 @@ func (p *Pool) attestBundles(bundles []*bundle) {
 		if !added.needsKeeper {
 			continue
 		}
-		var ids []types.IDDigest
+		ids := make([]types.IDDigest, 0, added.itemCount)
 		for _, pending := range added.entries {
-			ids = ledger.AppendIDs(ids, &pending.transaction)
+			ids = append(ids, pending.transaction.IDs...)
 		}
 		p.keepers.Collect(added.member, ids, func(result keeper.Result) { p.handleCollection(added, result) })
 	}
@@ -160,7 +176,7 @@ func (p *Pool) requeueUnattested(failed *bundle, usedIDs map[types.IDDigest]bool
 		if !pending.isUnresolved() {
 			continue
 		}
-		hasUsedID := len(usedIDs) > 0 && slices.ContainsFunc(ledger.AppendIDs(nil, &pending.transaction), isUsed)
+		hasUsedID := len(usedIDs) > 0 && slices.ContainsFunc(pending.transaction.IDs, isUsed)
 		if pending.isolation = max(pending.isolation, isolationMember); hasUsedID {
 			pending.isolation = isolationTransaction
 		}
@@ -200,7 +216,7 @@ func (p *Pool) FindMemberWithoutKeeper() string {
 	const minRetryCount = 4
 	if p.retryCount >= minRetryCount {
 		if index := slices.IndexFunc(p.entries, func(pending *entry) bool { return pending.lacksKeeper }); index >= 0 {
-			return p.entries[index].member
+			return p.entries[index].transaction.MemberName
 		}
 	}
 	return ""
@@ -214,7 +230,7 @@ func (p *Pool) setLacksKeeper(pending *entry, lacksKeeper bool) {
 	if pending.lacksKeeper = lacksKeeper; !lacksKeeper {
 		sizeBytes = -sizeBytes
 	}
-	if p.unattestedBytes.AddAmount(pending.member, sizeBytes); p.unattestedBytes.GetTotal() == 0 {
+	if p.unattestedBytes.AddAmount(pending.transaction.MemberName, sizeBytes); p.unattestedBytes.GetTotal() == 0 {
 		p.retryCount = 0
 	}
 }

@@ -15,7 +15,7 @@ func (p *Pool) queueNewEntries() {
 	}
 	searched := make(map[ledger.Fingerprint]*entry, len(p.unchecked))
 	for _, added := range p.unchecked {
-		searched[ledger.GetFingerprint(&added.transaction)] = added
+		searched[ledger.GetFingerprint(&added.transaction.RawTransaction)] = added
 	}
 	var held *bundle
 	for copied, batch := range batchpool.FindCopies(p.batches, searched) {

@@ -178,16 +178,21 @@ func (d *Disseminator) startRound() {
 	}
 	d.isDue, d.isVerifying = d.isDue && d.queue.Len() > 0, true
 	verifier := d.verifier
-	d.ctx.Run(loop.LaneSignatures, func() {
-		verifier.Add(unverified...)
-		verifier.Conclude()
-	}, func() {
+	publish := func() {
 		d.dropRepeatedIDs(bundles, func(remaining []queuedBundle) {
 			d.publishRound(remaining)
 			d.isVerifying = false
 			d.startRound()
 		})
-	})
+	}
+	if len(unverified) == 0 {
+		d.ctx.After(0, publish) // The own bundles need not wait behind other validators' batches.
+		return
+	}
+	d.ctx.Run(loop.LaneSignatures, func() {
+		verifier.Add(unverified...)
+		verifier.Conclude()
+	}, publish)
 }
 
 // planBatches returns the size and the trees for the batches of a round of roundBytes.

@@ -27,11 +27,11 @@ const (
 type bundle struct {
 	bundleKey
 	// attested has the attestations once they suffice.
-	attested     ledger.Bundle
-	sequence     uint64
-	entries      []*entry
-	sizeBytes    int
-	disseminator types.NodeID
+	attested             ledger.Bundle
+	sequence             uint64
+	entries              []*entry
+	sizeBytes, itemCount int
+	disseminator         types.NodeID
 	// key is that of the batch, if isAcknowledged.
 	key            broadcast.Key
 	isAcknowledged bool
@@ -114,6 +114,13 @@ func (p *Pool) scheduleForwarding() {
 // hasFewUnchecked reports whether an attestation would add much to the new transactions.
 func (p *Pool) hasFewUnchecked() bool { return p.uncheckedBytes < p.tuning.BundleBytes/2 }
 
+// hasManyUnchecked reports whether the new transactions should go now, so that the next turn fits the window.
+// Each turn searches all pending batches for copies, so the number of turns per block is bounded.
+func (p *Pool) hasManyUnchecked() bool {
+	const maxTurnsPerBlock = 64
+	return p.turn.Schedule != nil && p.uncheckedBytes >= max(p.tuning.MaxForwardedBytes/2, p.ctx.LastBlockBytes/maxTurnsPerBlock)
+}
+
 // getCollectionDelay gives a few transactions half of the time that remains until the last message of
 // the slot, since each message costs every validator an attestation. The other half is for a retry.
 func (p *Pool) getCollectionDelay(remaining time.Duration) time.Duration {
@@ -134,7 +141,7 @@ func (p *Pool) takeUnsent() *entry {
 		if p.takenCount%fairTurnInterval == 0 && p.byMember.Len() > 0 {
 			_, next = p.byMember.Pop()
 			// The member with the oldest transaction has all other turns.
-			endsTurn = next.member != p.unsent[0].member || p.byMember.CountKeys() == 1
+			endsTurn = next.transaction.MemberName != p.unsent[0].transaction.MemberName || p.byMember.CountKeys() == 1
 		} else {
 			next, p.unsent, p.fairCount = p.unsent[0], p.unsent[1:], max(p.fairCount-1, 0)
 			p.unsentBytes -= len(next.transaction.Bytes)
@@ -175,7 +182,7 @@ func (p *Pool) getForwardableBytes() int {
 func (p *Pool) forwardUnsent() {
 	limitBytes := p.getForwardableBytes()
 	for ; p.unsentBytes > limitBytes && p.fairCount < len(p.unsent); p.fairCount++ {
-		p.byMember.Push(p.unsent[p.fairCount].member, p.unsent[p.fairCount])
+		p.byMember.Push(p.unsent[p.fairCount].transaction.MemberName, p.unsent[p.fairCount])
 	}
 	var taken []*entry
 	for limitBytes > 0 {

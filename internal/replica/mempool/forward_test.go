@@ -152,7 +152,7 @@ func TestOldestTransactionsGetMostOfAFullBlock(t *testing.T) {
 			n.checkAdd(t, c.signTransfers(memberIndex, transfersPerTransaction), nil)
 		}
 	}
-	oldestMember := n.pool.entries[0].member
+	oldestMember := n.pool.entries[0].transaction.MemberName
 	c.enterNextView()
 	if c.finalizeView(); n.pool.Quota.memberBytes.GetAmount(oldestMember) > 0 {
 		t.Fatalf("%d bytes of the oldest transactions remain", n.pool.Quota.memberBytes.GetAmount(oldestMember))

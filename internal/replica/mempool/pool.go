@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/base/idfilter"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/blockstream/batchpool"
 	"marlowe.example/marrow/internal/replica/keeper"
@@ -32,10 +31,8 @@ var (
 const maxTransactionsPerID = 16
 
 type entry struct {
-	transaction types.RawTransaction
-	member      string
-	ids         []types.IDDigest
-	// unresolvedCount is the number of ids with no outcome. At zero the entry is dead.
+	transaction *Transaction
+	// unresolvedCount is the number of primary IDs with no outcome. At zero the entry is dead.
 	unresolvedCount int
 	addedAt         time.Duration
 	// isChecked tells that the transaction has left unchecked, and isSent that it is in a bundle.
@@ -63,7 +60,7 @@ type Pool struct {
 	tip types.Header
 
 	entries     []*entry
-	entriesByID map[types.IDDigest][]*entry
+	entriesByID entryIndex
 	// operations counts the entries that Quota does not.
 	operations usage
 
@@ -77,7 +74,7 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, kee
 	p := &Pool{
 		Quota: newQuota(ctx, batches.GetBusyDuration),
 		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
-		entriesByID: map[types.IDDigest][]*entry{}, forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
+		forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
 	p.keepers = keepers
@@ -89,70 +86,76 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, kee
 // Len returns the number of pending transactions.
 func (p *Pool) Len() int { return len(p.entries) }
 
-// Add takes verified transactions, whose IDs had no outcome up to
-// checkedHeight, and returns nil or a refusal for each.
+// Add is AddPrepared for transactions that are only parsed.
 func (p *Pool) Add(transactions []types.RawTransaction, checkedHeight uint64) []error {
-	isScheduled, hadFew := len(p.unchecked) > 0, p.hasFewUnchecked()
-	refusals := make([]error, len(transactions))
+	prepared := make([]*Transaction, len(transactions))
 	for index := range transactions {
-		if checkedHeight < p.tip.Height {
-			refusals[index] = ErrStaleCheck
+		prepared[index] = NewTransaction(&transactions[index], nil)
+	}
+	return p.AddPrepared(prepared, checkedHeight)
+}
+
+// AddPrepared takes verified transactions, whose IDs had no outcome up to
+// checkedHeight, and returns nil or a refusal for each.
+func (p *Pool) AddPrepared(transactions []*Transaction, checkedHeight uint64) []error {
+	if checkedHeight < p.tip.Height {
+		return slices.Repeat([]error{ErrStaleCheck}, len(transactions))
+	}
+	isScheduled, hadFew := len(p.unchecked) > 0, p.hasFewUnchecked()
+	refusals, now, blockTime := make([]error, len(transactions)), p.ctx.Elapsed(), p.ctx.Genesis.SlotEnd(p.tip.Slot)
+	p.entriesByID.first.Prefetch(len(transactions), func(index int) types.IDDigest { return transactions[index].IDs[0] })
+	limitBytes := p.Quota.getLimitBytes()
+	for index, transaction := range transactions {
+		if transaction.Expiry.Before(blockTime) {
+			refusals[index] = ErrExpired
 		} else {
-			refusals[index] = p.addTransaction(transactions[index])
+			refusals[index] = p.addEntry(&entry{transaction: transaction, addedAt: now}, limitBytes)
 		}
 	}
-	if !isScheduled || hadFew != p.hasFewUnchecked() {
+	if p.hasManyUnchecked() {
+		p.sendTimer.RunSoon()
+	} else if !isScheduled || hadFew != p.hasFewUnchecked() {
 		p.scheduleForwarding()
 	}
 	return refusals
 }
 
-func (p *Pool) addTransaction(transaction types.RawTransaction) error {
-	if p.isExpired(&transaction) {
-		return ErrExpired
-	}
-	added := &entry{transaction: transaction, member: string(transaction.Member), addedAt: p.ctx.Elapsed()}
-	for _, item := range transaction.PrimaryItems() {
-		id := item.Digest()
-		others := p.entriesByID[id]
-		if slices.ContainsFunc(others, func(other *entry) bool { return bytes.Equal(other.transaction.Bytes, transaction.Bytes) }) {
+// addEntry takes the result of Quota.getLimitBytes.
+func (p *Pool) addEntry(added *entry, limitBytes int) error {
+	transaction := added.transaction
+	ids := transaction.listPrimaryIDs()
+	isCopy := func(other *entry) bool { return bytes.Equal(other.transaction.Bytes, transaction.Bytes) }
+	for _, id := range ids {
+		if others := p.entriesByID.appendEntries(nil, id); slices.ContainsFunc(others, isCopy) {
 			return nil
-		}
-		if len(others) >= maxTransactionsPerID {
+		} else if len(others) >= maxTransactionsPerID {
 			return ErrFull
 		}
-		added.ids = append(added.ids, id)
 	}
-	if p.isWaitingForKeeper(added.member) && p.keepers.Chain.Registry().NeedsKeeper(&transaction) {
+	if p.isWaitingForKeeper(transaction.MemberName) && p.keepers.Chain.Registry().NeedsKeeper(&transaction.RawTransaction) {
 		return ErrNoKeeper
 	}
-	if !p.reserveBytes(added) {
+	if !p.reserveBytes(transaction, limitBytes) {
 		return ErrFull
 	}
-	added.unresolvedCount = len(added.ids)
-	for _, id := range added.ids {
-		p.entriesByID[id] = append(p.entriesByID[id], added)
+	added.unresolvedCount = len(ids)
+	for _, id := range ids {
+		p.entriesByID.addEntry(id, added)
 	}
 	p.entries = append(p.entries, added)
 	p.unchecked, p.uncheckedBytes = append(p.unchecked, added), p.uncheckedBytes+len(transaction.Bytes)
 	return nil
 }
 
-// reserveBytes charges added to its limit, and reports whether it fits.
-func (p *Pool) reserveBytes(added *entry) (hasCapacity bool) {
-	transaction := &added.transaction
-	if ledger.CountsAsOperation(transaction) {
-		if hasCapacity = p.operations.isWithinLimit(transaction.Member, p.Quota.tuning.MaxOperationBytes); hasCapacity {
-			p.operations.addSize(added.member, len(transaction.Bytes))
-		}
-	} else if hasCapacity = p.Quota.HasCapacity(transaction.Member); hasCapacity {
-		p.Quota.addBytes(added.member, len(transaction.Bytes))
+// reserveBytes charges transaction to its limit, and reports whether it fits.
+func (p *Pool) reserveBytes(transaction *Transaction, limitBytes int) (hasCapacity bool) {
+	if !ledger.CountsAsOperation(&transaction.RawTransaction) {
+		return p.Quota.reserveBytes(transaction, limitBytes)
+	}
+	if hasCapacity = p.operations.isWithinLimit(transaction.Member, p.Quota.tuning.MaxOperationBytes); hasCapacity {
+		p.operations.addSize(transaction.MemberName, len(transaction.Bytes))
 	}
 	return hasCapacity
-}
-
-func (p *Pool) isExpired(transaction *types.RawTransaction) bool {
-	return transaction.Expiry.Before(p.ctx.Genesis.SlotEnd(p.tip.Slot))
 }
 
 // HandleFinalized removes the transactions that the block resolves or expires.
@@ -164,6 +167,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
 	}
+	p.entriesByID.first.Shrink()
 	p.requeueAcceptedEntries(finalized.Result.Registry)
 	p.reviewBundles(finalized.Result.Registry)
 	p.probeNextTerm()
@@ -181,7 +185,7 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 		if pending.addedAt > deadline {
 			break
 		}
-		if !pending.isRefused && !pending.lacksKeeper && !ledger.CountsAsOperation(&pending.transaction) {
+		if !pending.isRefused && !pending.lacksKeeper && !ledger.CountsAsOperation(&pending.transaction.RawTransaction) {
 			sizeBytes += len(pending.transaction.Bytes)
 		}
 	}
@@ -189,19 +193,22 @@ func (p *Pool) countOverdueBytes() (sizeBytes int) {
 }
 
 func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
-	retentionEnd := p.ctx.Genesis.SlotEnd(p.tip.Slot).Add(p.tip.Rules().IDRetention)
+	blockTime := p.ctx.Genesis.SlotEnd(p.tip.Slot)
+	retentionEnd := blockTime.Add(p.tip.Rules().IDRetention)
 	p.markUsedSecondaryIDs(resolvedIDs, retentionEnd)
-	for index, resolved := range idfilter.FindPending(p.entriesByID, resolvedIDs) {
+	var resolved []*entry
+	for index := range p.entriesByID.first.FindAll(resolvedIDs) {
+		resolved = p.entriesByID.appendEntries(resolved[:0], resolvedIDs[index])
 		for _, pending := range resolved {
-			pending.unresolvedCount--
-			if pending.transaction.Expiry.After(retentionEnd) {
+			if pending.unresolvedCount--; pending.unresolvedCount > 0 && pending.transaction.Expiry.After(retentionEnd) {
 				pending.exceedsIDRetention = true
 			}
 		}
-		delete(p.entriesByID, resolvedIDs[index])
+		p.entriesByID.removeID(resolvedIDs[index])
 	}
 	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
-		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap || p.isExpired(&pending.transaction)
+		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap ||
+			pending.transaction.Expiry.Before(blockTime)
 		if isFinal {
 			p.release(pending)
 		}
@@ -210,18 +217,17 @@ func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 }
 
 func (p *Pool) release(released *entry) {
+	transaction := released.transaction
 	p.setLacksKeeper(released, false)
 	if released.unresolvedCount > 0 {
 		released.unresolvedCount = 0
-		for _, id := range released.ids {
-			if p.entriesByID[id] = slices.DeleteFunc(p.entriesByID[id], func(other *entry) bool { return other == released }); len(p.entriesByID[id]) == 0 {
-				delete(p.entriesByID, id)
-			}
+		for _, id := range transaction.listPrimaryIDs() {
+			p.entriesByID.removeEntry(id, released)
 		}
 	}
-	if sizeBytes := len(released.transaction.Bytes); ledger.CountsAsOperation(&released.transaction) {
-		p.operations.addSize(released.member, -sizeBytes)
+	if ledger.CountsAsOperation(&transaction.RawTransaction) {
+		p.operations.addSize(transaction.MemberName, -len(transaction.Bytes))
 	} else {
-		p.Quota.releaseBytes(released.member, sizeBytes)
+		p.Quota.releaseBytes(transaction.MemberName, len(transaction.Bytes))
 	}
 }

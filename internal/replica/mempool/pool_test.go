@@ -11,8 +11,8 @@ import (
 
 func checkEmpty(t *testing.T, p *Pool) {
 	t.Helper()
-	if p.Len() != 0 || p.Quota.getSizeBytes() != 0 || len(p.entriesByID) != 0 || p.Quota.memberBytes.CountMembers() != 0 {
-		t.Fatalf("pool retains %d transactions, %d bytes, %d IDs and %d members", p.Len(), p.Quota.getSizeBytes(), len(p.entriesByID), p.Quota.memberBytes.CountMembers())
+	if p.Len() != 0 || p.Quota.getSizeBytes() != 0 || p.entriesByID.first.Len() != 0 || p.Quota.memberBytes.CountMembers() != 0 {
+		t.Fatalf("pool retains %d transactions, %d bytes, %d IDs and %d members", p.Len(), p.Quota.getSizeBytes(), p.entriesByID.first.Len(), p.Quota.memberBytes.CountMembers())
 	}
 }
 
@@ -85,7 +85,7 @@ func TestPoolStaysSmallDuringAHaltAndLosesNothing(t *testing.T) {
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); !errors.Is(err, ErrFull) {
 		t.Fatalf("pool took %d bytes during a halt, expected ErrFull at %d", n.pool.Quota.getSizeBytes(), minLimitBytes)
 	}
-	acceptedCount := len(n.pool.entriesByID)
+	acceptedCount := n.pool.entriesByID.first.Len()
 	c.enterNextView()
 	if itemCount := len(c.finalizeView().Result.IDs); itemCount != acceptedCount {
 		t.Fatalf("the block after the halt has %d of %d accepted transfers", itemCount, acceptedCount)

@@ -16,6 +16,10 @@ type rateSample struct {
 	interval      time.Duration
 }
 
+func (s rateSample) computeBytesPerSlot(slot time.Duration) int {
+	return int(float64(s.resolvedBytes) * float64(slot) / float64(max(s.interval, slot)))
+}
+
 // blockLoad describes the load after a block has released its transactions.
 type blockLoad struct {
 	// overdueBytes of the remaining transactions have waited for OverdueDelay.
@@ -33,7 +37,7 @@ type blockLoad struct {
 //	limit = 1.5 * delivered   the same in an overload, or while forwarding is behind
 //	limit = 9/8 * limit       after each other block of an overload
 //	limit = 2 * limit         after each other block with a refusal
-//	limit = MaxPendingBytes   otherwise
+//	limit = maximum           otherwise: MaxPendingBytes, or 3 * delivered
 //
 // delivered is what the last blocks resolved here, per slot. By Little's law, an admitted
 // transaction waits for about 1.5 slots in an overload, whether cores or links are the bottleneck.
@@ -53,7 +57,7 @@ type Quota struct {
 
 	mutex sync.Mutex
 	usage
-	limitBytes, floorBytes int
+	limitBytes, floorBytes, maxBytes int
 	// resolvedBytes were released since finalizedAt. samples has the newest block first.
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
@@ -74,7 +78,7 @@ func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
 	values := &ctx.Tuning().Admission
 	return &Quota{
 		ctx: ctx, tuning: values, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
-		limitBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
+		limitBytes: values.MaxPendingBytes, maxBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
 	}
 }
 
@@ -98,7 +102,11 @@ func (q *Quota) IsSaturated() bool {
 func (q *Quota) HasCapacity(member []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	limitBytes := q.getCurrentLimit()
+	return q.isBelowLimit(member, q.getCurrentLimit())
+}
+
+// isBelowLimit requires mutex.
+func (q *Quota) isBelowLimit(member []byte, limitBytes int) bool {
 	if q.memberBytes.GetTotal() < limitBytes {
 		return true
 	}
@@ -116,7 +124,7 @@ func (q *Quota) getCongestedLimit() int {
 	} else if q.overloadBlockCount > 0 {
 		limitBytes = max(q.deliveredBytes*3/2, q.floorBytes)
 	}
-	return min(limitBytes, q.tuning.MaxPendingBytes)
+	return min(limitBytes, q.maxBytes)
 }
 
 func (q *Quota) isForwardingBehind() bool {
@@ -157,10 +165,20 @@ func (q *Quota) getDeliveredBytes() int {
 	return q.deliveredBytes
 }
 
-func (q *Quota) addBytes(member string, sizeBytes int) {
+func (q *Quota) getLimitBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addSize(member, sizeBytes)
+	return q.getCurrentLimit()
+}
+
+// reserveBytes charges transaction, unless it exceeds limitBytes, a recent result of getLimitBytes.
+func (q *Quota) reserveBytes(transaction *Transaction, limitBytes int) (hasCapacity bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if hasCapacity = q.isBelowLimit(transaction.Member, limitBytes); hasCapacity {
+		q.addSize(transaction.MemberName, len(transaction.Bytes))
+	}
+	return hasCapacity
 }
 
 func (q *Quota) releaseBytes(member string, sizeBytes int) {
@@ -181,16 +199,16 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
 	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
-	q.floorBytes = q.computeFloor(load)
+	q.floorBytes, q.maxBytes = q.computeFloor(load), q.computeMaximum()
 	switch {
 	case q.wasCongested || q.hasBacklog:
 		q.limitBytes = q.getCongestedLimit()
 	case q.overloadBlockCount > 0:
-		q.limitBytes = min(max(q.limitBytes, q.getCongestedLimit())*9/8, q.tuning.MaxPendingBytes)
+		q.limitBytes = min(max(q.limitBytes, q.getCongestedLimit())*9/8, q.maxBytes)
 	case q.wasFull:
-		q.limitBytes = min(2*max(q.limitBytes, q.floorBytes), q.tuning.MaxPendingBytes)
+		q.limitBytes = min(2*max(q.limitBytes, q.floorBytes), q.maxBytes)
 	default:
-		q.limitBytes = q.tuning.MaxPendingBytes
+		q.limitBytes = q.maxBytes
 	}
 	q.resolvedBytes, q.finalizedAt = 0, q.ctx.Elapsed()
 	q.wasFull, q.wasCongested = false, false
@@ -210,6 +228,12 @@ func (q *Quota) trackOverload(hasBacklog bool) {
 	q.hasBacklog = hasBacklog
 }
 
+// computeMaximum exceeds MaxPendingBytes only at a node that has delivered a third of the result in one slot.
+func (q *Quota) computeMaximum() int {
+	lastBytes := q.samples[0].computeBytesPerSlot(q.ctx.Slot)
+	return min(max(3*max(q.deliveredBytes, lastBytes), q.tuning.MaxPendingBytes), q.tuning.MaxGrownPendingBytes)
+}
+
 // computeFloor returns at least 1, so that an empty pool admits a transaction.
 func (q *Quota) computeFloor(load blockLoad) int {
 	totalBytes := load.fullBlockBytes
@@ -226,5 +250,5 @@ func (q *Quota) addSample(newest rateSample) {
 	for _, sample := range q.samples {
 		sum.resolvedBytes, sum.interval = sum.resolvedBytes+sample.resolvedBytes, sum.interval+sample.interval
 	}
-	q.deliveredBytes = int(float64(sum.resolvedBytes) * float64(q.ctx.Slot) / float64(max(sum.interval, q.ctx.Slot)))
+	q.deliveredBytes = sum.computeBytesPerSlot(q.ctx.Slot)
 }

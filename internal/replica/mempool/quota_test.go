@@ -69,7 +69,7 @@ func newLinkModel() *linkModel {
 func (m *linkModel) runSlot(offeredBytes, capacityBytes int) (admittedBytes, pendingBytes int) {
 	const validatorCount, transactionBytes, member = 64, 200, "member"
 	for ; admittedBytes < offeredBytes && m.quota.HasCapacity([]byte(member)); admittedBytes += transactionBytes {
-		m.quota.addBytes(member, transactionBytes)
+		m.quota.addSize(member, transactionBytes)
 	}
 	m.cluster.RunFor(m.cluster.slot)
 	pendingBytes = m.quota.getSizeBytes()

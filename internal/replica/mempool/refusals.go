@@ -10,7 +10,7 @@ import (
 // example because their key is revoked. They stay in the pool, since a later block can add the key again.
 func (p *Pool) removeRefusedEntries(lost *bundle, registry *ledger.Registry) {
 	lost.entries = slices.DeleteFunc(lost.entries, func(pending *entry) bool {
-		if pending.isRefused = pending.isUnresolved() && !registry.AcceptsEnvelope(&pending.transaction); pending.isRefused {
+		if pending.isRefused = pending.isUnresolved() && !registry.AcceptsEnvelope(&pending.transaction.RawTransaction); pending.isRefused {
 			p.refused = append(p.refused, pending)
 		}
 		return pending.isRefused
@@ -20,7 +20,7 @@ func (p *Pool) removeRefusedEntries(lost *bundle, registry *ledger.Registry) {
 // requeueAcceptedEntries queues the refused transactions that registry accepts again.
 func (p *Pool) requeueAcceptedEntries(registry *ledger.Registry) {
 	p.refused = slices.DeleteFunc(p.refused, func(pending *entry) bool {
-		if pending.isUnresolved() && registry.AcceptsEnvelope(&pending.transaction) {
+		if pending.isUnresolved() && registry.AcceptsEnvelope(&pending.transaction.RawTransaction) {
 			pending.isRefused, pending.isSent = false, false
 			p.queueEntry(pending)
 		}

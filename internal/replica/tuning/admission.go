@@ -7,6 +7,8 @@ import "time"
 type Admission struct {
 	// MaxPendingBytes is the limit while nothing shows congestion. It takes a large payment file at once.
 	MaxPendingBytes int
+	// That limit grows with the delivered rate, up to MaxGrownPendingBytes.
+	MaxGrownPendingBytes int
 	// ReserveBytes can be pending in any congestion short of an overload, so that a view change
 	// causes no refusal. In a large network, the reserves of all validators together fill one block.
 	ReserveBytes int
@@ -31,16 +33,17 @@ type Admission struct {
 
 func newAdmission(slot time.Duration) Admission {
 	return Admission{
-		MaxPendingBytes:    32 << 20,
-		ReserveBytes:       256 << 10,
-		MaxOperationBytes:  2 << 20,
-		OverdueDelay:       slot / 2,
-		MinBacklogBytes:    2 << 10,
-		MaxTipAge:          slot * 5 / 4,
-		MaxBusyDuration:    slot / 8,
-		MaxBlockedDuration: slot / 4,
-		OverloadBlocks:     7,
-		StallDuration:      3 * slot,
-		SaturatedDuration:  4 * slot,
+		MaxPendingBytes:      32 << 20,
+		MaxGrownPendingBytes: 192 << 20,
+		ReserveBytes:         256 << 10,
+		MaxOperationBytes:    2 << 20,
+		OverdueDelay:         slot / 2,
+		MinBacklogBytes:      2 << 10,
+		MaxTipAge:            slot * 5 / 4,
+		MaxBusyDuration:      slot / 8,
+		MaxBlockedDuration:   slot / 4,
+		OverloadBlocks:       7,
+		StallDuration:        3 * slot,
+		SaturatedDuration:    4 * slot,
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/node/ingress"
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	historyindex "marlowe.example/marrow/internal/storage/history"
@@ -202,7 +203,7 @@ func (h *Host) submitRequest(submitted *request) (hasOutcome bool) {
 
 // AddTransactions implements ingress.Node. Runs are shorter than execution's memory of
 // IDs, so it is here that an ID that would apply twice shows.
-func (p *process) AddTransactions(_ context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
+func (p *process) AddTransactions(_ context.Context, transactions []*mempool.Transaction, checkedHeight uint64) ([]error, error) {
 	for _, transaction := range transactions {
 		for _, item := range transaction.Items() {
 			if height := p.host.findOutcomeHeight(item.Digest(), checkedHeight); height != 0 {
@@ -210,7 +211,7 @@ func (p *process) AddTransactions(_ context.Context, transactions []types.RawTra
 			}
 		}
 	}
-	return p.replica.Pool.Add(transactions, checkedHeight), nil
+	return p.replica.Pool.AddPrepared(transactions, checkedHeight), nil
 }
 
 // CallPeers implements ingress.Node. Ingress blocks, so connected hosts answer with no delay.

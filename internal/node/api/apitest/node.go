@@ -162,7 +162,7 @@ func (n *Node) SubmitEvidence(_ context.Context, _ string, votes []types.Aggrega
 }
 
 // AddTransactions implements ingress.Node.
-func (n *Node) AddTransactions(_ context.Context, transactions []types.RawTransaction, checkedHeight uint64) ([]error, error) {
+func (n *Node) AddTransactions(_ context.Context, transactions []*mempool.Transaction, checkedHeight uint64) ([]error, error) {
 	var verdict error
 	if n.options.BeforeAdd != nil {
 		verdict = n.options.BeforeAdd()
@@ -173,8 +173,8 @@ func (n *Node) AddTransactions(_ context.Context, transactions []types.RawTransa
 	if checkedHeight < network.chain.Tip.Header.Height {
 		verdict = mempool.ErrStaleCheck
 	}
-	if verdict == nil {
-		network.pool = append(network.pool, transactions...)
+	for index := 0; index < len(transactions) && verdict == nil; index++ {
+		network.pool = append(network.pool, transactions[index].RawTransaction)
 	}
 	return slices.Repeat([]error{verdict}, len(transactions)), nil
 }
