@@ -93,6 +93,16 @@ func (s *Server) RunProgram(program string, arguments ...string) {
 	}
 }
 
+// WriteFile creates a file that only the server's account can read, and returns its path. name is as in RunProgram.
+func (s *Server) WriteFile(name string, content []byte) (path string) {
+	path = filepath.Join(s.directory, name)
+	testnet.Must(0, os.WriteFile(path, content, 0o600))
+	if s.credential != nil {
+		testnet.Must(0, os.Chown(path, int(s.credential.Uid), int(s.credential.Gid)))
+	}
+	return path
+}
+
 // Start runs the server with settings such as "fsync=off", and waits until it accepts connections.
 func (s *Server) Start(settings ...string) {
 	arguments := []string{"-D", "data", "-p", strconv.Itoa(s.port), "-h", "127.0.0.1", "-k", ""}
