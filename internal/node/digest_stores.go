@@ -52,12 +52,14 @@ func (n *node) openDigestStores(digest signer.Digest) (stores signer.Stores, err
 	if n.persistentStore, err = openPersistentStore(n.home); n.persistentStore == nil || err != nil {
 		return stores, err
 	}
-	stores.Persistent = n.persistentStore
+	if stores.Persistent = n.persistentStore; n.options.WrapDigestStore != nil {
+		stores.Persistent = n.options.WrapDigestStore(n.persistentStore)
+	}
 	// A process that has continued without the store has a digest in tmpfs, and nothing to wait for.
 	if _, err := os.Stat(DigestPath(n.home)); err != nil {
 		ctx, cancel := context.WithTimeout(n.loop.ctx, storeBootTimeout)
 		defer cancel()
-		waitForStore(ctx, n.persistentStore, n.options.Logger)
+		waitForStore(ctx, stores.Persistent, n.options.Logger)
 	}
 	return stores, nil
 }

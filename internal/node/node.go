@@ -30,6 +30,7 @@ import (
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/schedule"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/archivenet"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
@@ -42,6 +43,8 @@ type Options struct {
 	Now     func() time.Time
 	FS      vfs.FS
 	WrapEnv func(loop.Env) loop.Env
+	// WrapDigestStore, unless nil, replaces the persistent store.
+	WrapDigestStore func(signer.DigestStore) signer.DigestStore
 	// Checkpoint replaces the trusted checkpoint of a read-only home.
 	Checkpoint checkpointfile.File
 	// OnOpen is called with the replica before it starts.

@@ -58,6 +58,9 @@ func (m *incarnationModel) advanceTo(instant record.Time, cursors []nodeCursor) 
 				if lostAt[node] = max(lostAt[node], fault.Begin); fault.Action == record.ActionErase {
 					erasedAt[node] = max(erasedAt[node], fault.Begin)
 				}
+			case fault.Action == record.ActionFailStore && instant < fault.End:
+				// The node continues on tmpfs. Its incarnation resumes with the store, unless it has registered another.
+				lostAt[node] = max(lostAt[node], fault.Begin)
 			case fault.Action == record.ActionConfirm:
 				// The deadline runs from the operator's first attempt, whether or not the node shows a code.
 				m.dueAt[node] = max(m.dueAt[node], min(instant, fault.End))

@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/devnet"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/lab/misbehave"
 )
@@ -104,6 +105,9 @@ func (f *nodeFlags) runUnderConditions(ctx context.Context, h *home.Home, option
 	slowDisk := inject.NewSlowDisk(vfs.Default, func() inject.Limits { return getCondition().Limits })
 	options.Now = func() time.Time { return time.Now().Add(getCondition().ClockOffset) }
 	options.FS = inject.NewFillableDisk(slowDisk, func() bool { return getCondition().IsDiskFull })
+	options.WrapDigestStore = func(store signer.DigestStore) signer.DigestStore {
+		return &inject.FailingStore{DigestStore: store, IsDown: func() bool { return getCondition().IsStoreDown }}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	misbehave.Configure(ctx, h, &options, func(behavior string) bool { return slices.Contains(getCondition().Behaviors, behavior) })
 	group.Go(func() error { return watcher.ProfileNode(ctx, f.nodeIndex) })

@@ -1,5 +1,5 @@
 // Package inject applies faults inside the lab's child processes: in proxies
-// between nodes, and in nodes that run with a wrong clock or a full disk.
+// between nodes, and in nodes that run with a wrong clock, a full disk or a failing digest store.
 package inject
 
 import (
@@ -54,6 +54,7 @@ type Limits struct {
 type NodeCondition struct {
 	ClockOffset time.Duration `json:"clock_offset_ns"`
 	IsDiskFull  bool          `json:"disk_full"`
+	IsStoreDown bool          `json:"digest_store_down"`
 	Behaviors   []string      `json:"behaviors"`
 	Limits      Limits        `json:"limits"`
 	// ProfilePath, while set, is the destination of a CPU profile.

@@ -29,6 +29,7 @@ const (
 	ActionErase        Action = "erase"
 	ActionCorrupt      Action = "corrupt"
 	ActionFillDisk     Action = "fill_disk"
+	ActionFailStore    Action = "fail_digest_store"
 	ActionSlowDisk     Action = "slow_disk"
 	ActionCapBandwidth Action = "cap_bandwidth"
 	ActionOffsetClock  Action = "offset_clock"
@@ -46,7 +47,7 @@ const (
 var Actions = []Action{
 	ActionKill, ActionRestart, ActionReboot, ActionPause, ActionSnapshot, ActionRestore, ActionErase, ActionCorrupt, ActionFillDisk,
 	ActionOffsetClock, ActionPartition, ActionDegrade, ActionMisbehave, ActionShowVotes, ActionShowEvidence, ActionDeposit, ActionWithdraw,
-	ActionSlowDisk, ActionCapBandwidth, ActionConfirm,
+	ActionSlowDisk, ActionCapBandwidth, ActionConfirm, ActionFailStore,
 }
 
 // IsAnyOf reports whether a is among actions.
@@ -74,7 +75,7 @@ func (a Action) ImpairsLinks() bool {
 
 // NeedsLabNode reports whether the target must run as "marrow-lab node".
 func (a Action) NeedsLabNode() bool {
-	return a.IsAnyOf(ActionFillDisk, ActionSlowDisk, ActionOffsetClock, ActionMisbehave)
+	return a.IsAnyOf(ActionFillDisk, ActionSlowDisk, ActionFailStore, ActionOffsetClock, ActionMisbehave)
 }
 
 // ShowsVotes reports whether the action signs unprotected votes with the target's keys.

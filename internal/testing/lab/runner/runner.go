@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/operator/devnet"
@@ -182,7 +181,7 @@ func (r *runner) buildManifest() (record.Manifest, error) {
 	return record.Manifest{
 		Name: r.Name, Seed: r.plan.Seed, Shard: shard, ExpectsFork: r.plan.ExpectsFork, MisbehavingValidators: slices.Collect(misbehaving.All()),
 		HasFaultTimeline: true, ExpectsWait: r.plan.ExpectsWait,
-		HasPersistentStores: r.plan.Spec.DigestStore != "" && r.plan.Spec.DigestStore != string(apitypes.DigestStoreTmpfs),
+		HasPersistentStores: r.plan.HasPersistentStores(),
 	}, err
 }
 

@@ -136,6 +136,7 @@ func (r *runner) writeConditions() error {
 				condition := conditions.Nodes[nodeIndex]
 				condition.ClockOffset += step.ClockOffset.Duration
 				condition.IsDiskFull = condition.IsDiskFull || step.Action == record.ActionFillDisk
+				condition.IsStoreDown = condition.IsStoreDown || step.Action == record.ActionFailStore
 				condition.Behaviors = append(condition.Behaviors, step.Behavior)
 				condition.Limits = inject.Limits{
 					DiskIOPS:          cmp.Or(step.DiskIOPS, condition.Limits.DiskIOPS),

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
@@ -78,7 +79,7 @@ func (s *Scenario) BuildPlan() (*Plan, error) {
 		}
 	}
 	slices.SortStableFunc(plan.Steps, func(left, right *Step) int { return cmp.Compare(left.At.Duration, right.At.Duration) })
-	return plan, errors.Join(plan.checkRestores(), plan.resolveWindows(r))
+	return plan, errors.Join(plan.checkRestores(), plan.checkStoreFaults(), plan.resolveWindows(r))
 }
 
 func (p *Plan) resolveNetwork() (*resolver, error) {
@@ -230,4 +231,18 @@ func (p *Plan) resolveWindows(r *resolver) error {
 		p.WindowNodes = append(p.WindowNodes, nodes)
 	}
 	return nil
+}
+
+// checkStoreFaults refuses a fault of a persistent digest store in a network that has none.
+func (p *Plan) checkStoreFaults() error {
+	failsStore := slices.ContainsFunc(p.Steps, func(step *Step) bool { return step.Action == record.ActionFailStore })
+	if failsStore && !p.HasPersistentStores() {
+		return fmt.Errorf("action %s needs a persistent network.digest_store", record.ActionFailStore)
+	}
+	return nil
+}
+
+// HasPersistentStores reports whether the nodes' digest stores survive a reboot.
+func (p *Plan) HasPersistentStores() bool {
+	return p.Spec.DigestStore != "" && p.Spec.DigestStore != string(apitypes.DigestStoreTmpfs)
 }
