@@ -341,3 +341,18 @@ func TestStandbyTakesOverFromAKeyWithoutTokens(t *testing.T) {
 		t.Errorf("the second takeover is at height %d, expected %d", height, sharedHeight)
 	}
 }
+
+func TestInstanceThatReaches40PercentLeavesTheKeyWithAnActiveProcess(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := NewScript(t, Config{Seed: seed, Stakes: []uint64{20, 20, 20, 15, 15, 10}})
+		primary, standby := s.Hosts[5], s.registerPairs(5)[0]
+		primary.Kill()
+		s.Cut([]*Host{primary}, s.Hosts[2:5])
+		primary.Start()
+		s.WaitWithin(takeoverDeadline, "active instance", func() bool {
+			return primary.HasRole(peers.RoleActive) || standby.HasRole(peers.RoleActive)
+		})
+		s.requireSteadyFinality()
+	}
+}

@@ -147,3 +147,21 @@ func TestNodeWaitsForTheBranchOfItsOwnCheckpoint(t *testing.T) {
 	reconnect()
 	s.expectForkReport()
 }
+
+func TestForkNeedsAReportWhileOneDiskHasEachBranch(t *testing.T) {
+	for event, restoredCount := range map[string]int{"fork": 2, "erased_fork": 3} {
+		t.Run(event, func(t *testing.T) {
+			s := startScript(t, forkConfig)
+			first, second, heal := s.splitPairs()
+			s.WaitForBlocks(2, slices.Concat(first, second)...)
+			for _, h := range second[:restoredCount] {
+				h.Restore(Backup{})
+			}
+			heal()
+			applyToHosts(second, (*Host).Start)
+			if s.checkForkOutcome(convergenceTimeout); s.Counters[event] != 1 {
+				t.Errorf("the events are %v, expected %s", s.Counters, event)
+			}
+		})
+	}
+}

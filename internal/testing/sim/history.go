@@ -176,7 +176,7 @@ func (c *Cluster) replayEntries(block *types.Block) {
 // checkTip compares a block that p holds as final, and p's ledger, with the history.
 func (c *Cluster) checkTip(p *process, header *types.Header) {
 	h, hash := &c.history, header.Hash()
-	p.host.durableHeight = header.Height
+	p.host.durableHeight, p.host.finalizedHashes[header.Height] = header.Height, hash
 	if first, isKnown := h.correctHashes[header.Height]; p.host.isCorrect() && isKnown {
 		h.hasFork = h.hasFork || first != hash
 	} else if p.host.isCorrect() {
@@ -193,4 +193,25 @@ func (c *Cluster) checkTip(p *process, header *types.Header) {
 	if expected := h.balances[header.Height]; registry.Height == header.Height && !slices.Equal(balances, expected) {
 		c.reportViolation(PropertyConservation, "%v has balances %v at height %d, and the entries give %v", p.host, balances, header.Height, expected)
 	}
+}
+
+// hasRetainedFork reports whether correct hosts have finalized conflicting blocks that no restore has erased since.
+func (c *Cluster) hasRetainedFork() bool {
+	correct := c.listHosts((*Host).isCorrect)
+	for _, h := range correct {
+		for height, hash := range h.finalizedHashes {
+			if slices.ContainsFunc(correct, func(other *Host) bool { return other.hasOtherBlock(height, hash) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (h *Host) hasOtherBlock(height uint64, hash types.Hash) bool {
+	if own, isKnown := h.finalizedHashes[height]; isKnown || !h.IsRunning() || height > h.Height() {
+		return isKnown && own != hash
+	}
+	header, err := h.Replica().Store.ReadHeader(height)
+	return err == nil && header.Hash() != hash
 }

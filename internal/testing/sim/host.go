@@ -56,6 +56,8 @@ type Host struct {
 	markedUntil time.Duration
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
+	// finalizedHashes has the tips since then.
+	finalizedHashes map[uint64]types.Hash
 }
 
 // Effect is a message, or with Kind 0 a change to the disk, to tmpfs or to a digest store.
@@ -73,7 +75,7 @@ type plannedCrash struct {
 // AddHost adds a stopped host with an empty disk. A second host of one node makes
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
-	h := &Host{Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
+	h := &Host{finalizedHashes: map[uint64]types.Hash{}, Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
 	h.home, h.Limits = vfs.NewCrashableMem(), c.config.Limits
 	if h.volatileStore = newDigestStore(false); c.config.PersistentKeys.Has(node) {
 		h.PersistentStore = newDigestStore(true)
@@ -169,6 +171,7 @@ func (h *Host) Restore(backup Backup) {
 		h.cluster.recordEvent("former_founder_restored", h)
 	}
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
+	clear(h.finalizedHashes)
 	h.restoreCount++
 	h.recordIncarnationFault()
 	if backup.disk != nil {

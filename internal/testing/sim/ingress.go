@@ -274,21 +274,26 @@ func (h *Host) lacksAvailableBlock() bool {
 	return false
 }
 
-// lacksAvailableIDs reports whether the host has yet to copy IDs that a third of the stake can serve.
+// lacksAvailableIDs reports whether the host has yet to copy IDs that a third of the stake can serve. A node that
+// keeps only its member's IDs also needs a majority of the archive nodes, which are its only source.
 func (h *Host) lacksAvailableIDs() bool {
 	c, knowsAllIDs := h.cluster, func(host *Host) bool { return host.process.index.Coverage().IsRestArchived }
 	if c.config.SelectStorage == nil || h.process.index.GetStatus().MissingIDBlockCount == 0 {
 		return false
 	}
-	set, sourceStake := c.Registry().Set, uint64(0)
-	for _, validator := range set.Validators() {
-		if slices.ContainsFunc(c.listHosts((*Host).IsRunning), func(other *Host) bool {
-			return other.Node == validator.Index && other.isCorrect() && knowsAllIDs(other)
-		}) {
-			sourceStake += validator.Stake
+	var sources types.Bitmap
+	for _, other := range c.listHosts((*Host).IsRunning) {
+		if other.isCorrect() && !other.hasLeft() && knowsAllIDs(other) {
+			sources.Add(other.Node)
 		}
 	}
-	return 3*sourceStake >= set.TotalStake()
+	registry := c.Registry()
+	archiveNodes := types.NewBitmap(registry.ListArchiveNodeIDs()...)
+	keepsOnlyOwnIDs := registry.Rules().HasArchiveNodes && !h.storage.PrunesUnattested && !archiveNodes.Has(h.Node)
+	if keepsOnlyOwnIDs && sources.Intersect(archiveNodes).Count() < registry.GetArchiveMajority() {
+		return false
+	}
+	return 3*registry.Set.SumStake(sources.Intersect(registry.Set.Indexes())) >= registry.Set.TotalStake()
 }
 
 // lacksArchivableBlock reports whether the archive lacks a block that the host has pruned, and

@@ -153,3 +153,18 @@ func TestRebootedQuorumFinalizesWithoutTheOtherValidators(t *testing.T) {
 			s.requireFinalityWithin(finalityDeadline)
 		})
 }
+
+func TestRebootedQuorumResumesAloneWithPersistentStoresOrConfirmations(t *testing.T) {
+	for name, persistentKeyCount := range map[string]int{"persistent stores": 2, "confirmations": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{45, 40, 5, 5, 5}, PersistentKeys: listKeys(persistentKeyCount)})
+			applyToHosts(s.Hosts, (*Host).CutPower)
+			rebootHosts(s.Hosts[:2])
+			for _, h := range s.Hosts[persistentKeyCount:2] {
+				s.requireNoPermitFor(finalityDeadline)
+				s.confirmDisks(h)
+			}
+			s.requireFinalityWithin(finalityTarget)
+		})
+	}
+}

@@ -184,3 +184,28 @@ func TestBlocksAreNotPrunedBelowASnapshotOfTheTip(t *testing.T) {
 	heal()
 	s.WaitWithin(finalityTarget, "finality", func() bool { return server.Height() > snapshotHeight })
 }
+
+// Half of the stake has every ID, which sufficed without archive nodes.
+func TestErasedNodeCopiesItsMembersIDsOnlyFromMostArchiveNodes(t *testing.T) {
+	s := startScript(t, Config{
+		Stakes: []uint64{5, 5, 20, 25, 25, 20}, ArchiveNodeCount: 3,
+		SelectStorage: func(hostIndex int) Storage {
+			return Storage{Retention: 4 * Slot, HasArchive: hostIndex < 5, HasOwnArchive: hostIndex < 3}
+		},
+	})
+	erased := s.Hosts[5]
+	s.WaitForAll(s.Hosts, "pruning", func(h *Host) bool { return h.Replica().Store.PrunedHeight() > 16 })
+	applyToHosts(s.Hosts[:2], (*Host).CutPower)
+	erased.Restore(Backup{})
+	erased.Start()
+	s.WaitForRole(peers.RoleActive, erased)
+	s.RunFor(convergenceTimeout)
+	if status := erased.process.index.GetStatus(); status.MissingIDBlockCount == 0 || erased.lacksAvailableIDs() {
+		t.Errorf("the status is %+v, expected missing IDs that are not available", status)
+	}
+	applyToHosts(s.Hosts[:2], (*Host).Start)
+	s.CheckConvergence()
+	if status := erased.process.index.GetStatus(); status.MissingIDBlockCount > 0 {
+		t.Errorf("the status is %+v after the return of the archive nodes, expected no missing IDs", status)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
 
@@ -210,9 +211,19 @@ func (s *scenario) checkOutcome() {
 		s.checkNormalService()
 	}
 	if s.history.hasFork {
-		s.recordEvent("fork")
-		s.CheckForkReports(convergenceTimeout)
+		s.checkForkOutcome(convergenceTimeout)
 	}
+}
+
+// checkForkOutcome expects no report of a fork whose other branch is on no correct disk, unless a host has halted.
+func (c *Cluster) checkForkOutcome(timeout time.Duration) {
+	c.history.hasFork = c.hasRetainedFork()
+	if !c.history.hasFork && len(c.listHosts(func(h *Host) bool { return h.isCorrect() && h.HasRole(peers.RoleHalted) })) == 0 {
+		c.recordEvent("erased_fork")
+		return
+	}
+	c.recordEvent("fork")
+	c.CheckForkReports(timeout)
 }
 
 // waitsPermanently reports whether a required wait has outlasted all confirmations. The operators
