@@ -26,6 +26,13 @@ type Batch struct {
 	usedHeight atomic.Uint64
 }
 
+func sumBatchBytes(batches []*Batch) (sizeBytes int) {
+	for _, batch := range batches {
+		sizeBytes += len(batch.Bytes)
+	}
+	return sizeBytes
+}
+
 // batchSummary is what a BatchVerifier has computed of a batch whose transactions are well formed.
 type batchSummary struct {
 	fingerprints []Fingerprint

@@ -40,11 +40,8 @@ func (v *BatchVerifier) Add(batches ...*Batch) {
 }
 
 func (v *BatchVerifier) addSignatures(batches []*Batch) {
-	sizeBytes := 0
-	for _, batch := range batches {
-		sizeBytes += len(batch.Bytes)
-	}
-	workerCount := min(max(sizeBytes/minBytesPerEquation, 1), len(batches), runtime.GOMAXPROCS(0), maxEquationCount)
+	workerCount := max(sumBatchBytes(batches)/minBytesPerEquation, 1)
+	workerCount = min(workerCount, len(batches), runtime.GOMAXPROCS(0), maxEquationCount)
 	for v.openCount = max(v.openCount, workerCount); len(v.equations) < v.openCount; {
 		v.equations = append(v.equations, newBatchEquation(v.genesisHash, ed25519.NewStream()))
 	}

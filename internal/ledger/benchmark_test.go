@@ -113,9 +113,7 @@ func (w *workload) executeBlock(b *testing.B, l *ledger.Ledger, times callTimes)
 	var execution *ledger.Execution
 	var result *ledger.Result
 	times.timeCall(b, "begin", func() (err error) { execution, err = l.Begin(nil, slot, nil, false); return err })
-	for _, batch := range batches {
-		times.timeCall(b, "batch", func() error { return execution.ApplyBatch(batch) })
-	}
+	times.timeCall(b, "batches", func() error { return execution.ApplyBatches(batches) })
 	times.timeCall(b, "finish", func() (err error) { result, err = execution.Finish(votes); return err })
 	times.timeCall(b, "finish", func() error { return l.Commit(execution) })
 	for index := range w.transfersPerBlock {

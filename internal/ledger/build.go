@@ -8,44 +8,62 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// FilterBatch executes the transactions of batch that the block can take, and returns
-// them as the block's next batch, unless there are none. It skips those that would
+// FilterBatches executes the transactions that the block can take, and returns those of each batch
+// as the block's next batch, unless there are none. It skips those that would
 // invalidate the block, those whose IDs are all known, and those that lack a keeper's
 // attestation. Every validator gets the same result, so a leader only has to name the
-// batch. Finish checks the signatures unless batch is verified.
-// isFull reports that a limit of the block left a part of batch for a later block.
-func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err error) {
+// batches. Finish checks the signatures of those that are not verified.
+// isFull reports that a limit of the block left a part of a batch for a later block.
+// included has one element, which may be empty, for each of batches.
+func (e *Execution) FilterBatches(batches []*Batch) (included [][]byte, isFull bool, err error) {
 	e.ledger.flush()
-	defer e.ledger.scratch.releaseInput()
 	err = e.runStep(func() error {
-		transactions, err := e.ledger.scratch.parseBatch(batch.Bytes, batch.summary.Load())
-		if isFull = e.usage.batchCount == types.MaxBatchesPerBlock; err != nil || isFull {
-			return err
-		}
-		lacksKeeper := false
-		// Before keepers, the IDs may have been forgotten since CheckedHeight.
-		if e.rules.HasKeepers || batch.CheckedHeight >= e.state.ids.forgottenHeight {
-			included, isFull, lacksKeeper = e.executeAdmissible(batch, transactions)
-		}
-		e.filtered = append(e.filtered, batch)
-		switch skippedBytes := len(batch.Bytes) - len(included); {
-		case isFull:
-		case lacksKeeper:
-			// Otherwise a copy without attestations would make validators drop the original.
-			e.recordConsumedBatch(batch.HashWithBundles(), skippedBytes)
-		default:
-			e.recordConsumedBatch(batch.Hash(), skippedBytes)
-		}
-		switch len(included) {
-		case 0:
-		case len(batch.Bytes):
-			e.recordBatch(batch.Hash())
-		default:
-			e.recordBatch(sha256.Sum256(included))
-		}
-		return nil
+		return e.executeInOrder(batches, func(batch *preparedBatch) error {
+			if batch.err == nil {
+				transactions, hasRemainder := e.filterTransactions(batch)
+				included, isFull = append(included, transactions), isFull || hasRemainder
+			}
+			return batch.err
+		})
 	})
 	return included, isFull, err
+}
+
+// FilterBatch is FilterBatches for one batch.
+func (e *Execution) FilterBatch(batch *Batch) (included []byte, isFull bool, err error) {
+	results, isFull, err := e.FilterBatches([]*Batch{batch})
+	if err != nil {
+		return nil, false, err
+	}
+	return results[0], isFull, nil
+}
+
+func (e *Execution) filterTransactions(prepared *preparedBatch) (included []byte, isFull bool) {
+	if e.usage.batchCount == types.MaxBatchesPerBlock {
+		return nil, true
+	}
+	batch, lacksKeeper := prepared.Batch, false
+	// Before keepers, the IDs may have been forgotten since CheckedHeight.
+	if e.rules.HasKeepers || batch.CheckedHeight >= e.state.ids.forgottenHeight {
+		included, isFull, lacksKeeper = e.executeAdmissible(prepared)
+	}
+	e.filtered = append(e.filtered, batch)
+	switch skippedBytes := len(batch.Bytes) - len(included); {
+	case isFull:
+	case lacksKeeper:
+		// Otherwise a copy without attestations would make validators drop the original.
+		e.recordConsumedBatch(batch.HashWithBundles(), skippedBytes)
+	default:
+		e.recordConsumedBatch(batch.Hash(), skippedBytes)
+	}
+	switch len(included) {
+	case 0:
+	case len(batch.Bytes):
+		e.recordBatch(batch.Hash())
+	default:
+		e.recordBatch(sha256.Sum256(included))
+	}
+	return included, isFull
 }
 
 func (e *Execution) recordConsumedBatch(hash types.Hash, skippedBytes int) {
@@ -67,13 +85,10 @@ func (e *Execution) verifySignatures() bool {
 	return remainder.conclude()
 }
 
-// executeAdmissible returns the executed ones of transactions, which were parsed from
-// batch. It copies only after it has skipped one.
-func (e *Execution) executeAdmissible(
-	batch *Batch, transactions []types.RawTransaction,
-) (included []byte, isFull, lacksKeeper bool) {
+// executeAdmissible returns the executed transactions of batch. It copies only after it has skipped one.
+func (e *Execution) executeAdmissible(batch *preparedBatch) (included []byte, isFull, lacksKeeper bool) {
 	hasSkipped, bundles := false, bundleCursor{remaining: batch.Bundles}
-	for transaction := range e.prepareTransactions(transactions) {
+	for transaction := range e.iterateTransactions(batch) {
 		if e.rules.HasKeepers && !bundles.checkNextTransaction(e.state.registry, transaction.raw) {
 			hasSkipped, lacksKeeper = true, true
 			continue

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -46,6 +45,8 @@ type Execution struct {
 	filtered         []*Batch
 	isFinished       bool
 	err              error
+	// leaves are those of the current batch, which outcomes lacks.
+	leaves [][32]byte
 }
 
 // Begin starts the block in slot after parent, a finished Execution, or after the
@@ -160,31 +161,37 @@ func (e *Execution) runStep(step func() error) error {
 	return e.err
 }
 
-// ApplyBatch executes the block's next batch. An error other than ErrStale means
+// ApplyBatches executes the block's next batches. An error other than ErrStale means
 // that the block is invalid. The verdict on signatures comes from Finish.
-func (e *Execution) ApplyBatch(batch []byte) error {
+func (e *Execution) ApplyBatches(contents [][]byte) error {
 	e.ledger.flush()
-	defer e.ledger.scratch.releaseInput()
 	return e.runStep(func() error {
-		if len(batch) > types.MaxBatchBytes || e.usage.batchCount == types.MaxBatchesPerBlock {
-			return ErrBlockFull
+		batches := make([]*Batch, len(contents))
+		for index, content := range contents {
+			if len(content) > types.MaxBatchBytes || e.usage.batchCount+index == types.MaxBatchesPerBlock {
+				return ErrBlockFull
+			}
+			batches[index] = &Batch{Bytes: content}
 		}
-		if err := e.applyTransactions(batch); err != nil {
-			return fmt.Errorf("batch %d: %w", e.usage.batchCount, err)
-		}
-		hash := sha256.Sum256(batch)
-		e.batchHashes = append(e.batchHashes, hash)
-		e.recordBatch(hash)
-		return nil
+		return e.executeInOrder(batches, func(batch *preparedBatch) error {
+			if err := e.applyTransactions(batch); err != nil {
+				return fmt.Errorf("batch %d: %w", e.usage.batchCount, err)
+			}
+			e.batchHashes = append(e.batchHashes, batch.Hash())
+			e.recordBatch(batch.Hash())
+			return nil
+		})
 	})
 }
 
-func (e *Execution) applyTransactions(batch []byte) error {
-	transactions, err := e.ledger.scratch.parseBatch(batch, nil)
-	if err != nil {
-		return err
+// ApplyBatch is ApplyBatches for one batch.
+func (e *Execution) ApplyBatch(batch []byte) error { return e.ApplyBatches([][]byte{batch}) }
+
+func (e *Execution) applyTransactions(batch *preparedBatch) error {
+	if batch.err != nil {
+		return batch.err
 	}
-	for transaction := range e.prepareTransactions(transactions) {
+	for transaction := range e.iterateTransactions(batch) {
 		if err := e.checkAdmission(transaction.raw, transaction.member); err != nil {
 			return err
 		}
@@ -194,8 +201,8 @@ func (e *Execution) applyTransactions(batch []byte) error {
 		e.executeTransaction(transaction)
 	}
 	if e.signatures != nil {
-		for index := range transactions {
-			raw := &transactions[index]
+		for index := range batch.transactions {
+			raw := &batch.transactions[index]
 			e.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
 		}
 		e.signatures.Flush()

@@ -105,24 +105,24 @@ func IsIncarnationRegistration(raw *types.RawTransaction) bool {
 // Finish checks the signatures.
 func (e *Execution) FilterRegistrations(batch []byte) (included []byte, err error) {
 	e.ledger.flush()
-	defer e.ledger.scratch.releaseInput()
 	err = e.runStep(func() error {
 		if !e.rules.HasIncarnations || e.signatures == nil {
 			return errors.New("the block cannot have a leader's registrations")
 		}
-		transactions, err := e.ledger.scratch.parseBatch(batch, nil)
-		if err != nil {
-			return err
+		prepared := new(e.describeAncestry()).prepareBatch(&Batch{Bytes: batch})
+		defer prepared.release()
+		if prepared.err != nil {
+			return prepared.err
 		}
-		for index := range transactions {
-			raw := &transactions[index]
+		for index := range prepared.transactions {
+			raw := &prepared.transactions[index]
 			if !IsIncarnationRegistration(raw) || raw.HasApprovals() {
 				return fmt.Errorf("transaction %d of the leader's registrations is no %s", index, types.OperationRegisterIncarnation)
 			}
 			e.signatures.Add(raw.Key, raw.Signature(), e.ledger.signingPrefix, raw.Body())
 		}
 		e.signatures.Flush()
-		if included, _, _ = e.executeAdmissible(&Batch{Bytes: batch}, transactions); len(included) > 0 {
+		if included, _, _ = e.executeAdmissible(prepared); len(included) > 0 {
 			e.recordBatch(sha256.Sum256(included))
 		}
 		return nil

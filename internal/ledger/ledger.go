@@ -88,8 +88,7 @@ type Ledger struct {
 	// headExecution is the Execution that produced head, or nil.
 	headExecution *Execution
 	// spare is nil, or a flushed overlay whose buffers the next block can use.
-	spare   *overlay
-	scratch scratch
+	spare *overlay
 }
 
 // New is Open for a genesis without a predecessor, and for a ledger without stored blocks.

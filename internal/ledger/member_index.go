@@ -28,46 +28,49 @@ func (r *Registry) findMemberIndex(name []byte, key uint32) (uint32, bool) {
 	return r.memberIndexes.findValue(key, func(index uint32) bool { return r.Members[index].packedName.equals(name) })
 }
 
-func (r *Registry) findHashedMember(name []byte, key uint32) *Member {
-	if index, exists := r.findMemberIndex(name, key); exists {
-		return &r.Members[index]
-	}
-	return nil
-}
-
 // FindMember returns the member with name, or nil.
 func (r *Registry) FindMember(name string) *Member {
 	encoded := []byte(name)
-	return r.findHashedMember(encoded, hashMemberName(encoded))
+	if index, exists := r.findMemberIndex(encoded, hashMemberName(encoded)); exists {
+		return &r.Members[index]
+	}
+	return nil
 }
 
 // memberLookup is a name to resolve. resolveMembers sets the other fields.
 type memberLookup struct {
 	name []byte
 	key  uint32
-	// member is nil if name is unknown.
+	// index is that of member, which is nil if name is unknown. index is then unknownMember.
+	index  int32
 	member *Member
 }
 
-// resolveMembers overlaps the cache misses of s.lookups: first those in the table, then those in Members.
-func (s *scratch) resolveMembers(r *Registry) {
-	table, lookups, addresses := &r.memberIndexes, s.lookups, s.addresses
+// resolveMembers overlaps the cache misses of lookups: first those in the table, then those in Members.
+// It returns the buffer addresses.
+func (r *Registry) resolveMembers(lookups []memberLookup, addresses cacheline.Addresses) cacheline.Addresses {
+	table := &r.memberIndexes
 	for index := range lookups {
 		lookups[index].key = hashMemberName(lookups[index].name)
 		addresses = cacheline.Append(addresses, &table.slots[table.getFirstSlot(lookups[index].key)])
 	}
 	addresses = addresses.Prefetch()
 	for index := range lookups {
-		member := &r.Members[uint32(*table.findSlot(lookups[index].key, nil))]
-		lookups[index].member = member
-		addresses = cacheline.Append(cacheline.Append(addresses, member), &member.OwnerKey)
-		addresses = cacheline.Append(addresses, &member.firstPaymentKey[len(types.PublicKey{})-1])
+		lookup := &lookups[index]
+		lookup.index = int32(*table.findSlot(lookup.key, nil))
+		lookup.member = &r.Members[lookup.index]
+		addresses = cacheline.Append(cacheline.Append(addresses, lookup.member), &lookup.member.OwnerKey)
+		addresses = cacheline.Append(addresses, &lookup.member.firstPaymentKey[len(types.PublicKey{})-1])
 	}
-	s.addresses = addresses.Prefetch()
+	addresses = addresses.Prefetch()
 	for index := range lookups {
 		// The first member with the key has another name if name is unknown or two keys collide.
 		if lookup := &lookups[index]; !lookup.member.packedName.equals(lookup.name) {
-			lookup.member = r.findHashedMember(lookup.name, lookup.key)
+			lookup.index, lookup.member = unknownMember, nil
+			if found, exists := r.findMemberIndex(lookup.name, lookup.key); exists {
+				lookup.index, lookup.member = int32(found), &r.Members[found]
+			}
 		}
 	}
+	return addresses
 }

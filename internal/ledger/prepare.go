@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"fmt"
-	"iter"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/ledger/batchsha"
@@ -14,11 +14,17 @@ import (
 // cache lines and TLB entries must stay resident until the items execute.
 const prefetchItems = 128
 
-// preparedItem is an item with its ID hashed and its accounts resolved.
+// unknownMember is the member index of a name that the registry lacks.
+const unknownMember = -1
+
+// preparedItem has all that follows from an item and the block's ancestors.
 type preparedItem struct {
-	bytes                []byte
-	digest               types.IDDigest
-	amount               uint64
+	digest types.IDDigest
+	// leaf is that of the outcome tree, if the item has the outcome of getExpectedOutcome.
+	leaf   [32]byte
+	amount uint64
+	// parentBalance is that of fromIndex before the block.
+	parentBalance        uint64
 	fromNumber, toNumber uint32
 	fromIndex, toIndex   uint32
 	// idKey and idShard are the hashID of digest.
@@ -30,34 +36,77 @@ type preparedItem struct {
 	hasEarlierID bool
 }
 
-type preparedTransaction struct {
-	raw *types.RawTransaction
-	// member is nil if the signing member is unknown.
-	member *Member
-	items  []preparedItem
+func (i *preparedItem) getExpectedOutcome() types.Outcome {
+	if i.kind == types.ItemSecondaryID {
+		return types.OutcomeSecondaryIDUsed
+	}
+	return types.OutcomeSettled
 }
 
-// scratch holds the buffers that every call on any Execution reuses.
-type scratch struct {
+// ancestry is what a block's ancestors have left. Nothing changes it during one step of an Execution,
+// so other goroutines can read it meanwhile.
+type ancestry struct {
+	rules           *types.Rules
+	registry        *Registry
+	balances        *balanceTable
+	ids             *idIndex
+	layers          []*overlay
+	forgottenHeight uint64
+}
+
+// getBalance returns the balance at index before the block.
+func (a *ancestry) getBalance(index uint32) uint64 {
+	balance := a.balances.getBalance(index)
+	for _, layer := range a.layers {
+		balance += layer.getDelta(index)
+	}
+	return balance
+}
+
+// preparedBatch is a batch with the work that does not depend on the block's earlier transactions.
+type preparedBatch struct {
+	*Batch
+	// err is set if a transaction is malformed.
+	err          error
 	transactions []types.RawTransaction
-	lookups      []memberLookup
-	members      []*Member
-	items        []preparedItem
-	idHasher     batchsha.Hasher
-	leafHasher   batchsha.Hasher
-	digests      [][32]byte
-	addresses    cacheline.Addresses
-	// knownIDs, unless empty, has the digests of the batch's items that are not prepared yet.
-	knownIDs []types.IDDigest
+	// memberIndexes has the signing member of each transaction in the parent's registry, or unknownMember.
+	memberIndexes []int32
+	items         []preparedItem
+
+	// The remaining fields are buffers.
+	lookups              []memberLookup
+	idHasher, leafHasher batchsha.Hasher
+	digests              [][32]byte
+	addresses            cacheline.Addresses
 }
 
-// releaseInput drops the references to the caller's bytes.
-func (s *scratch) releaseInput() {
-	clear(s.transactions)
-	clear(s.items[:cap(s.items)])
-	clear(s.lookups[:cap(s.lookups)])
-	clear(s.members[:cap(s.members)])
-	s.transactions, s.knownIDs = s.transactions[:0], nil
+var preparedBatchPool = sync.Pool{New: func() any { return new(preparedBatch) }}
+
+// prepareBatch is safe on any goroutine. The caller releases the result.
+func (a *ancestry) prepareBatch(batch *Batch) *preparedBatch {
+	p := preparedBatchPool.Get().(*preparedBatch)
+	p.Batch, p.transactions, p.memberIndexes, p.items = batch, p.transactions[:0], p.memberIndexes[:0], p.items[:0]
+	summary := batch.summary.Load()
+	batch.Hash()
+	if p.err = p.parseTransactions(summary != nil); p.err != nil {
+		return p
+	}
+	for len(p.memberIndexes) < len(p.transactions) {
+		firstTransaction, firstItem := len(p.memberIndexes), len(p.items)
+		p.appendGroup(a.rules, summary == nil)
+		p.setDigests(firstItem, summary)
+		p.resolveAccounts(a.registry, firstTransaction, firstItem)
+		p.readAncestors(a, p.items[firstItem:])
+	}
+	return p
+}
+
+// release drops the references to the batch's bytes.
+func (p *preparedBatch) release() {
+	clear(p.transactions)
+	clear(p.lookups[:cap(p.lookups)])
+	p.Batch = nil
+	preparedBatchPool.Put(p)
 }
 
 // appendElement extends list by one element with unspecified content. Setting its fields
@@ -71,146 +120,106 @@ func appendElement[T any](list *[]T) *T {
 	return &(*list)[index]
 }
 
-// parseBatch leaves the validation and the ID digests to summary, unless that is nil.
-func (s *scratch) parseBatch(batch []byte, summary *batchSummary) ([]types.RawTransaction, error) {
-	cacheline.PrefetchSlice(batch)
+func (p *preparedBatch) parseTransactions(isValidated bool) (err error) {
+	cacheline.PrefetchSlice(p.Bytes)
 	parse := (*types.RawTransaction).Parse
-	if s.knownIDs = nil; summary != nil {
-		parse, s.knownIDs = (*types.RawTransaction).ParseValidated, summary.ids
+	if isValidated {
+		parse = (*types.RawTransaction).ParseValidated
 	}
-	for len(batch) > 0 {
-		rest, err := parse(appendElement(&s.transactions), batch)
-		if err != nil {
-			return nil, fmt.Errorf("transaction %d: %w", len(s.transactions)-1, err)
-		}
-		batch = rest
-	}
-	return s.transactions, nil
-}
-
-// prepareTransactions yields the transactions in order, ready to execute. It adds
-// the leaves of those that the loop body executes to the outcome tree.
-func (e *Execution) prepareTransactions(transactions []types.RawTransaction) iter.Seq[preparedTransaction] {
-	return func(yield func(preparedTransaction) bool) {
-		scratch := &e.ledger.scratch
-		defer e.flushLeaves()
-		for remaining := transactions; len(remaining) > 0; remaining = remaining[len(scratch.members):] {
-			e.prepareGroup(remaining)
-			e.prefetchState(scratch.items)
-			e.findEarlierIDs(scratch.items)
-			items := scratch.items
-			for index, member := range scratch.members {
-				raw := &remaining[index]
-				if !yield(preparedTransaction{raw: raw, member: member, items: items[:raw.ItemCount]}) {
-					return
-				}
-				items = items[raw.ItemCount:]
-			}
-			if scratch.leafHasher.Len() >= prefetchItems {
-				e.flushLeaves()
-			}
+	for rest := p.Bytes; len(rest) > 0; {
+		if rest, err = parse(appendElement(&p.transactions), rest); err != nil {
+			return fmt.Errorf("transaction %d: %w", len(p.transactions)-1, err)
 		}
 	}
+	return nil
 }
 
-func (e *Execution) flushLeaves() {
-	scratch := &e.ledger.scratch
-	scratch.digests = scratch.leafHasher.AppendDigests(scratch.digests[:0])
-	e.outcomes.Append(scratch.digests...)
-}
-
-// prepareGroup fills scratch.members and scratch.items for the first transactions.
-// A group ends after a transaction that may change the registry.
-func (e *Execution) prepareGroup(transactions []types.RawTransaction) {
-	scratch := &e.ledger.scratch
-	scratch.lookups, scratch.members, scratch.items = scratch.lookups[:0], scratch.members[:0], scratch.items[:0]
-	for index := range transactions {
-		raw := &transactions[index]
-		scratch.members = append(scratch.members, nil)
-		appendElement(&scratch.lookups).name = raw.Member
+// appendGroup appends about prefetchItems items of the next transactions, and queues their messages in the
+// hashers. lookups then names each transaction's member, followed by its recipients.
+func (p *preparedBatch) appendGroup(rules *types.Rules, hashesIDs bool) {
+	p.lookups = p.lookups[:0]
+	for len(p.memberIndexes) < len(p.transactions) && p.leafHasher.Len() < prefetchItems {
+		raw := &p.transactions[len(p.memberIndexes)]
+		p.memberIndexes = append(p.memberIndexes, unknownMember)
+		appendElement(&p.lookups).name = raw.Member
 		for _, item := range raw.Items() {
-			appendElement(&scratch.lookups).name = item.ToMember
-			prepared := appendElement(&scratch.items)
-			prepared.bytes, prepared.amount, prepared.fromNumber, prepared.toNumber = item.Bytes, item.Amount, item.FromNumber, item.ToNumber
-			if prepared.kind = item.Kind; len(scratch.knownIDs) > 0 {
-				continue
+			appendElement(&p.lookups).name = item.ToMember
+			prepared := appendElement(&p.items)
+			prepared.kind, prepared.amount = item.Kind, item.Amount
+			prepared.fromNumber, prepared.toNumber = item.FromNumber, item.ToNumber
+			outcome := prepared.getExpectedOutcome()
+			p.leafHasher.Add(func(buffer []byte) []byte { return item.AppendOutcomeMessage(buffer, rules, outcome) })
+			if hashesIDs {
+				p.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
 			}
-			scratch.idHasher.Add(func(buffer []byte) []byte { return types.AppendIDMessage(buffer, item.Member, item.ID) })
-		}
-		if CountsAsOperation(raw) || len(scratch.items) >= prefetchItems {
-			break
 		}
 	}
-	scratch.setDigests()
-	scratch.resolveAccounts(e.state.registry, transactions)
 }
 
-// setDigests consumes knownIDs, or else the messages in idHasher.
-func (s *scratch) setDigests() {
-	s.digests = s.idHasher.AppendDigests(s.digests[:0])
-	for index := range s.items {
-		item := &s.items[index]
-		if len(s.knownIDs) > 0 {
-			item.digest = s.knownIDs[index]
+// setDigests empties the hashers into the items from firstItem on. summary, unless nil, has the IDs' digests.
+func (p *preparedBatch) setDigests(firstItem int, summary *batchSummary) {
+	items := p.items[firstItem:]
+	p.digests = p.idHasher.AppendDigests(p.leafHasher.AppendDigests(p.digests[:0]))
+	for index := range items {
+		item := &items[index]
+		if item.leaf = p.digests[index]; summary != nil {
+			item.digest = summary.ids[firstItem+index]
 		} else {
-			item.digest = types.IDDigest(s.digests[index][:])
+			item.digest = types.IDDigest(p.digests[len(items)+index][:])
 		}
 		item.idKey, item.idShard = hashID(&item.digest)
 	}
-	s.knownIDs = s.knownIDs[min(len(s.items), len(s.knownIDs)):]
 }
 
-// resolveAccounts consumes lookups, which names each transaction's member and then its recipients.
-func (s *scratch) resolveAccounts(registry *Registry, transactions []types.RawTransaction) {
-	s.resolveMembers(registry)
-	lookups, items := s.lookups, s.items
-	for index := range s.members {
-		member, itemCount := lookups[0].member, transactions[index].ItemCount
+// resolveAccounts consumes lookups.
+func (p *preparedBatch) resolveAccounts(registry *Registry, firstTransaction, firstItem int) {
+	p.addresses = registry.resolveMembers(p.lookups, p.addresses)
+	lookups, items := p.lookups, p.items[firstItem:]
+	for index := firstTransaction; index < len(p.memberIndexes); index++ {
+		sender, itemCount := &lookups[0], p.transactions[index].ItemCount
 		for position := range itemCount {
-			item := &items[position]
-			fromIndex, hasFrom := member.findBalanceIndex(item.fromNumber)
-			toIndex, hasTo := lookups[1+position].member.findBalanceIndex(item.toNumber)
-			item.fromIndex, item.toIndex, item.hasAccounts = fromIndex, toIndex, hasFrom && hasTo
+			items[position].setAccounts(sender.member, lookups[1+position].member)
 		}
-		s.members[index], lookups, items = member, lookups[1+itemCount:], items[itemCount:]
+		p.memberIndexes[index], lookups, items = sender.index, lookups[1+itemCount:], items[itemCount:]
 	}
 }
 
-// findEarlierIDs sets hasEarlierID, which does not depend on which ancestors are committed.
-func (e *Execution) findEarlierIDs(items []preparedItem) {
-	forgottenHeight := e.state.ids.forgottenHeight
+// setAccounts takes nil for an unknown member.
+func (i *preparedItem) setAccounts(sender, recipient *Member) {
+	fromIndex, hasFrom := sender.findBalanceIndex(i.fromNumber)
+	toIndex, hasTo := recipient.findBalanceIndex(i.toNumber)
+	i.fromIndex, i.toIndex, i.hasAccounts = fromIndex, toIndex, hasFrom && hasTo
+}
+
+// readAncestors sets parentBalance and hasEarlierID, which do not depend on which ancestors are committed.
+func (p *preparedBatch) readAncestors(a *ancestry, items []preparedItem) {
+	p.prefetchAncestors(a, items)
 	for index := range items {
 		item := &items[index]
-		item.hasEarlierID = e.ledger.ids.findHeight(&item.digest, item.idKey, item.idShard) > forgottenHeight
-		for _, layer := range e.layers {
-			item.hasEarlierID = item.hasEarlierID || (layer.height > forgottenHeight && layer.hasID(item))
+		item.parentBalance = a.getBalance(item.fromIndex)
+		item.hasEarlierID = a.ids.findHeight(&item.digest, item.idKey, item.idShard) > a.forgottenHeight
+		for _, layer := range a.layers {
+			item.hasEarlierID = item.hasEarlierID || (layer.height > a.forgottenHeight && layer.hasID(item))
 		}
 	}
 }
 
-// prefetchState loads the memory that items will use, whose cache misses execution would take in turn.
-func (e *Execution) prefetchState(items []preparedItem) {
-	addresses, overlay := e.ledger.scratch.addresses, e.overlay
-	for index := range items {
-		addresses = cacheline.Append(addresses, e.ledger.balances.locateBalance(items[index].fromIndex))
-	}
+func (p *preparedBatch) prefetchAncestors(a *ancestry, items []preparedItem) {
+	addresses := p.addresses
 	for index := range items {
 		item := &items[index]
-		fromKey := hashBalanceIndex(item.fromIndex)
-		addresses = e.ledger.ids.shards[item.idShard].appendAddresses(addresses, item.idKey)
-		addresses = overlay.idPositions.appendSlotAddresses(addresses, item.idKey)
-		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, fromKey)
-		addresses = overlay.deltaOffsets.appendSlotAddresses(addresses, hashBalanceIndex(item.toIndex))
-		for _, layer := range e.layers {
-			addresses = layer.deltaOffsets.appendSlotAddresses(layer.idPositions.appendSlotAddresses(addresses, item.idKey), fromKey)
+		addresses = cacheline.Append(addresses, a.balances.locateBalance(item.fromIndex))
+		addresses = a.ids.shards[item.idShard].appendAddresses(addresses, item.idKey)
+		for _, layer := range a.layers {
+			addresses = layer.idPositions.appendSlotAddresses(addresses, item.idKey)
+			addresses = layer.deltaOffsets.appendSlotAddresses(addresses, hashBalanceIndex(item.fromIndex))
 		}
 	}
 	addresses = addresses.Prefetch()
-	for index := range items {
-		addresses = overlay.appendDeltaAddress(overlay.appendDeltaAddress(addresses, items[index].fromIndex), items[index].toIndex)
-		for _, layer := range e.layers {
+	for _, layer := range a.layers {
+		for index := range items {
 			addresses = layer.appendDeltaAddress(addresses, items[index].fromIndex)
 		}
 	}
-	e.ledger.scratch.addresses = addresses.Prefetch()
+	p.addresses = addresses.Prefetch()
 }

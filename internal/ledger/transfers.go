@@ -9,7 +9,7 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	raw, items, firstIndex := transaction.raw, transaction.items, len(e.results.Outcomes)
 	e.usage.addTransaction(raw, transaction.member)
 	e.recordPrimaryIDs(items)
-	outcomes, scratch := e.results.Outcomes[firstIndex:], &e.ledger.scratch
+	outcomes := e.results.Outcomes[firstIndex:]
 	if !raw.IsOperation {
 		e.executeTransfers(transaction, firstIndex)
 	} else if outcomes[0] != types.OutcomeDuplicate {
@@ -26,12 +26,23 @@ func (e *Execution) executeTransaction(transaction preparedTransaction) {
 	if raw.HasApprovals() {
 		e.recordApprovals(transaction.member.Name, raw)
 	}
-	leafItem := types.RawItem{Member: raw.Member, Key: raw.GetMemberKey()}
+	e.appendLeaves(transaction, outcomes)
+}
+
+// appendLeaves hashes only the leaves whose outcomes are not the expected ones.
+func (e *Execution) appendLeaves(transaction preparedTransaction, outcomes []types.Outcome) {
+	firstLeaf, hasOtherOutcome := len(e.leaves), false
 	for index, outcome := range outcomes {
-		if leafItem.Kind, leafItem.Bytes = items[index].kind, items[index].bytes; leafItem.Kind == types.ItemTransfer {
-			leafItem.TransferBytes = leafItem.Bytes
+		item := &transaction.items[index]
+		e.leaves, hasOtherOutcome = append(e.leaves, item.leaf), hasOtherOutcome || outcome != item.getExpectedOutcome()
+	}
+	if !hasOtherOutcome {
+		return
+	}
+	for index, item := range transaction.raw.Items() {
+		if outcomes[index] != transaction.items[index].getExpectedOutcome() {
+			e.leaves[firstLeaf+index] = item.HashOutcome(e.rules, outcomes[index])
 		}
-		scratch.leafHasher.Add(func(buffer []byte) []byte { return leafItem.AppendOutcomeMessage(buffer, e.rules, outcome) })
 	}
 }
 
@@ -87,7 +98,7 @@ func (e *Execution) executeTransfer(item *preparedItem) types.Outcome {
 	if !item.hasAccounts {
 		return types.OutcomeUnknownAccount
 	}
-	if e.getBalance(item.fromIndex) < item.amount {
+	if item.parentBalance+e.overlay.getDelta(item.fromIndex) < item.amount {
 		return types.OutcomeInsufficientFunds
 	}
 	e.overlay.addDelta(item.fromIndex, -item.amount)
@@ -113,11 +124,8 @@ func (e *Execution) revertTransfers(items []preparedItem, firstIndex int, allowa
 }
 
 func (e *Execution) getBalance(index uint32) uint64 {
-	balance := e.ledger.balances.getBalance(index) + e.overlay.getDelta(index)
-	for _, layer := range e.layers {
-		balance += layer.getDelta(index)
-	}
-	return balance
+	ancestors := e.describeAncestry()
+	return ancestors.getBalance(index) + e.overlay.getDelta(index)
 }
 
 // creditMember adds amount to a member's account 0 and returns the posting.

@@ -165,22 +165,14 @@ func (a *assembly) addLateVotes(lateVotes []types.Aggregate) error {
 	return nil
 }
 
-func (a *assembly) addBatch(batch []byte) error {
-	if len(a.block.Batches) == types.MaxBatchesPerBlock || len(batch) > types.MaxBatchBytes {
-		return fmt.Errorf("batch %d of %d bytes exceeds the limits of the block format", len(a.block.Batches), len(batch))
-	}
-	a.block.Batches = append(a.block.Batches, batch)
-	return a.execution.ApplyBatch(batch)
-}
-
 func (a *assembly) filterBatches(batches []*ledger.Batch) (added [][]byte, isFull bool, err error) {
-	for _, batch := range batches {
-		included, hasRemainder, err := a.execution.FilterBatch(batch)
-		if err != nil {
-			return nil, false, err
-		}
-		if isFull = isFull || hasRemainder; len(included) > 0 {
-			added, a.orderedBatches = append(added, included), append(a.orderedBatches, batch)
+	included, isFull, err := a.execution.FilterBatches(batches)
+	if err != nil {
+		return nil, false, err
+	}
+	for index, transactions := range included {
+		if len(transactions) > 0 {
+			added, a.orderedBatches = append(added, transactions), append(a.orderedBatches, batches[index])
 		}
 	}
 	a.block.Batches = append(a.block.Batches, added...)
@@ -212,10 +204,9 @@ func (a *assembly) applyBlock(block *types.Block) (*candidate, error) {
 	if err := a.addLateVotes(block.Votes.LateVotes); err != nil {
 		return nil, err
 	}
-	for _, batch := range block.Batches {
-		if err := a.addBatch(batch); err != nil {
-			return nil, err
-		}
+	a.block.Batches = slices.Clone(block.Batches)
+	if err := a.execution.ApplyBatches(block.Batches); err != nil {
+		return nil, err
 	}
 	applied, err := a.finish()
 	if err == nil && applied.block.Header != block.Header {

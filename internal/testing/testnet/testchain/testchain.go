@@ -88,10 +88,8 @@ func ExecuteBlock(l *ledger.Ledger, parent *ledger.Execution, slot uint64, block
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, batch := range block.Batches {
-		if err := execution.ApplyBatch(batch); err != nil {
-			return nil, nil, err
-		}
+	if err := execution.ApplyBatches(block.Batches); err != nil {
+		return nil, nil, err
 	}
 	result, err := execution.Finish(&block.Votes)
 	return execution, result, err
