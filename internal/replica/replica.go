@@ -292,6 +292,7 @@ func (r *Replica) Start() {
 		r.Enforcer.Halt()
 	}
 	r.Syncer.Start()
+	r.Syncer.ReplaceMissedSnapshot(r.Chain.TakeStateBeforeTip())
 	r.Context.RunEvery(r.Context.Slot, r.handleTick)
 }
 

@@ -65,10 +65,7 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, acc
 }
 
 func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
-	var accountCount uint64
-	for index := range event.Result.Registry.Members {
-		accountCount += uint64(event.Result.Registry.Members[index].AccountCount)
-	}
+	accountCount := countAccounts(event.Result.Registry)
 	if header := &event.Block.Header; s.isSnapshotHeight(header.Height, header.OutcomeCount, accountCount) {
 		s.isDue = true
 	}
@@ -89,7 +86,14 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 func (s *snapshotSchedule) saveState(drawDelay func() time.Duration, write func(*ledger.Snapshot) error) {
 	s.isWriting, s.base, s.unsavedItemCount = true, nil, 0
 	var snapshot *ledger.Snapshot
-	finish := func(err error) {
+	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
+		s.ctx.After(drawDelay(), func() { s.writeState(snapshot, write) })
+	})
+}
+
+// writeState requires isWriting, and clears it afterwards.
+func (s *snapshotSchedule) writeState(snapshot *ledger.Snapshot, write func(*ledger.Snapshot) error) {
+	s.ctx.RunChecked(loop.LaneSnapshot, func() error { return write(snapshot) }, func(err error) {
 		s.isWriting = false
 		switch {
 		case err == nil:
@@ -99,9 +103,6 @@ func (s *snapshotSchedule) saveState(drawDelay func() time.Duration, write func(
 		case !errors.Is(err, errNoIncrement):
 			s.handleStoreError(err)
 		}
-	}
-	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
-		s.ctx.After(drawDelay(), func() { s.ctx.RunChecked(loop.LaneSnapshot, func() error { return write(snapshot) }, finish) })
 	})
 }
 

@@ -118,6 +118,11 @@ func (s *Syncer) Start() {
 	s.pollWhileBehindCheckpoint()
 }
 
+// ReplaceMissedSnapshot takes the result of chain.TakeStateBeforeTip, once, before any block is finalized.
+func (s *Syncer) ReplaceMissedSnapshot(state *ledger.Snapshot) {
+	s.snapshots.replaceMissedSnapshot(state)
+}
+
 // Request reports that peer claims to have finalized height.
 func (s *Syncer) Request(peer wire.Peer, height uint64) {
 	if height > s.getTipHeight() {
