@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"marlowe.example/marrow/internal/base/interval"
 )
@@ -14,6 +15,8 @@ type catalog struct {
 	*runFiles
 	// commitMutex serializes the writes of the manifest. It and every other mutex of an Index are locked before mutex.
 	commitMutex sync.Mutex
+	// entryBudgetPages bounds the runs of familyMemberEntries, unless it is 0.
+	entryBudgetPages atomic.Uint64
 
 	// mutex guards the remaining fields, and is never held during a read of a file.
 	mutex     sync.RWMutex

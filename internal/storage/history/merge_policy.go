@@ -120,6 +120,9 @@ func (x *merger) isFinal(kind family, r *run) bool {
 	if r.isShard() || r.isDraining() || r.pageCount > table.MaxFilePages/2 {
 		return true
 	}
+	if kind == familyMemberEntries && x.exceedsEntryRunLimit(r) {
+		return true
+	}
 	// A run that pruning has reached must not gain newer heights, or it is never dropped.
 	if x.isPrunedFamily(kind) && r.heights.First <= x.coverage.PrunedHeight {
 		return true

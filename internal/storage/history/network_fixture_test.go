@@ -21,14 +21,14 @@ import (
 // The first archiveNodeCount nodes of an archiveCluster are its archive nodes.
 const archiveNodeCount, clusterNodeCount = 5, 8
 
-// sizedDisk reports availableBytes of 1000.
+// sizedDisk reports availableMiB of 1000.
 type sizedDisk struct {
 	vfs.FS
-	availableBytes uint64
+	availableMiB uint64
 }
 
 func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: d.availableBytes, TotalBytes: 1000}, nil
+	return vfs.DiskUsage{AvailBytes: d.availableMiB << 20, TotalBytes: 1000 << 20}, nil
 }
 
 // clusterNode is a node of the member acme with a retention.
@@ -107,7 +107,7 @@ func flipReplyBit(query, reply []byte) []byte {
 	return reply
 }
 
-func (n *clusterNode) setAvailableBytes(count uint64) { n.disk.(*sizedDisk).availableBytes = count }
+func (n *clusterNode) setAvailableMiB(count uint64) { n.disk.(*sizedDisk).availableMiB = count }
 
 // eraseDisk leaves the node as after a snapshot sync, with the headers of the blocks that it prunes.
 func (n *clusterNode) eraseDisk() {

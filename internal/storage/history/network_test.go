@@ -177,7 +177,7 @@ func TestNodeWithoutARetentionOrArchiveNodesPrunesNothing(t *testing.T) {
 		n := c.nodes[archiveNodeCount+index]
 		setNetwork := n.editOptions
 		n.editOptions = func(options *Options) { setNetwork(options); edit(options) }
-		n.setAvailableBytes(0)
+		n.setAvailableMiB(0)
 		n.reopenIndex()
 	}
 	c.advanceTo(chainLength)
@@ -275,7 +275,7 @@ func TestFullArchiveStopsAttestingAndItsNodeKeepsSpace(t *testing.T) {
 	c.advanceTo(chainLength)
 	c.requireAttested(0, 1, 15)
 	c.nodes[0].requirePrunedHeight(15)
-	c.nodes[0].setAvailableBytes(49)
+	c.nodes[0].setAvailableMiB(49)
 	c.runUntilIdle()
 	c.nodes[0].requirePrunedHeight(pruned)
 }
@@ -285,21 +285,21 @@ func TestArchiveNodesWithFullDisksLeaveAMajorityOfCopies(t *testing.T) {
 	c := newArchiveCluster(t)
 	c.advanceTo(chainLength)
 	for _, n := range c.nodes[:archiveNodeCount] {
-		n.setAvailableBytes(49)
+		n.setAvailableMiB(49)
 		n.runUntilIdle()
 	}
 	c.requirePrunedHeights(0, 0, 0, 0, 0, pruned, pruned, pruned)
 	for index, n := range c.nodes[:archiveNodeCount] {
-		n.setAvailableBytes(uint64(49 + 50*min(index/2, 1)))
+		n.setAvailableMiB(uint64(49 + 50*min(index/2, 1)))
 	}
 	c.runUntilIdle()
 	c.requirePrunedHeights(pruned, pruned, 0, 0, 0, pruned, pruned, pruned)
-	c.nodes[2].setAvailableBytes(49)
+	c.nodes[2].setAvailableMiB(49)
 	c.runUntilIdle()
 	c.requirePrunedHeights(pruned, pruned, 0, 0, 0, pruned, pruned, pruned)
 	c.nodes[ordinaryIndex].checkAllReads()
 
-	c.nodes[0].setAvailableBytes(100)
+	c.nodes[0].setAvailableMiB(100)
 	c.completeBackfill()
 	c.requireAttested(0, 1, lastGroupEnd)
 }

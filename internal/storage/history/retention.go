@@ -65,6 +65,7 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 	} else if isSecured, err := a.secureGroup(group, limits); !isSecured {
 		return false, err
 	}
+	a.dropOldestEntries()
 	if err := a.commitManifest(); err != nil {
 		return false, err
 	}

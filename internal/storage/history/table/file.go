@@ -22,6 +22,8 @@ const (
 	// writebackBytes bounds the dirty pages of a file, so that its final fsync does
 	// not delay an fsync on the voting path.
 	writebackBytes = 2 << 20
+	// PageBytes is the size of a page.
+	PageBytes = pageBytes
 	// MaxFilePages keeps a file at half of ext4's limit of 16 TiB.
 	MaxFilePages = 8 << 40 / pageBytes
 )
