@@ -102,6 +102,8 @@ type Client struct {
 	version5Activation atomic.Pointer[Version5Activation]
 	// hasItemKinds selects the transaction format. Unlike version5Activation, it can rest on a node's word.
 	hasItemKinds atomic.Bool
+	// hasItemProofs is set if the last call of locateByItemProofs got all its proofs.
+	hasItemProofs atomic.Bool
 	// finalityProofs is keyed by the proofs' JSON.
 	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
 	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]

@@ -18,14 +18,19 @@ import (
 
 var errAmbiguousExcerpt = errors.New("a batch does not show which of two equal transfers has settled")
 
-// groupExcerptEntries returns, by height, the indexes of the entries with fields that no receipt covers:
-// rewards, and the details of transfers that no whole block has proven.
+// needsExcerpt reports whether entry has fields that no receipt covers: it is a reward, or its details count.
+func needsExcerpt(entry *Entry, scope *entryScope) bool {
+	needsDetails := entry.Details != "" || scope.provesAbsentDetails || entry.Height == scope.resumedHeight
+	return entry.Kind == types.EntryReward || (entry.Kind == types.EntryTransfer && needsDetails)
+}
+
+// groupExcerptEntries returns, by height, the indexes of the entries that need an excerpt, except the transfers
+// that a whole block has proven.
 func groupExcerptEntries(entries []Entry, positions []itemPosition, scope *entryScope) map[uint64][]int {
 	indexesByHeight := map[uint64][]int{}
 	for index := range entries {
 		entry := &entries[index]
-		needsBatch := entry.Kind == types.EntryTransfer && positions[index].height == 0 && (entry.Details != "" || scope.provesAbsentDetails || entry.Height == scope.resumedHeight)
-		if needsBatch || entry.Kind == types.EntryReward {
+		if needsExcerpt(entry, scope) && (positions[index].height == 0 || entry.Kind == types.EntryReward) {
 			indexesByHeight[entry.Height] = append(indexesByHeight[entry.Height], index)
 		}
 	}

@@ -51,12 +51,12 @@ func (c *Client) followVerified(ctx context.Context, query EntryQuery, handle fu
 
 func (c *Client) handleVerified(ctx context.Context, scope *entryScope, unverified <-chan Entry, handle func(*Entry) error) error {
 	for first := range unverified {
-		entries := []Entry{first}
+		entries, hasItemProofs := []Entry{first}, c.hasItemProofs.Load()
 		for remainingCount, blockCount := len(unverified), 1; remainingCount > 0 && blockCount < maxBlocksPerBatch; remainingCount-- {
 			entry := <-unverified
 			if isNewBlock := entry.Height != entries[len(entries)-1].Height; isNewBlock && needsBlock(&entry) {
 				blockCount += downloadWeight
-			} else if isNewBlock {
+			} else if isNewBlock && (!hasItemProofs || needsExcerpt(&entry, scope)) {
 				blockCount++
 			}
 			entries = append(entries, entry)
@@ -92,6 +92,9 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 		return err
 	}
 	excerptIndexes := groupExcerptEntries(entries, positions, scope)
+	if err := c.locateByItemProofs(ctx, entries, positions); err != nil {
+		return err
+	}
 	if err := c.locateByReceipts(ctx, entries, positions); err != nil {
 		return err
 	}

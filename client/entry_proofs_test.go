@@ -16,7 +16,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// lookupObserver is a transport that receives the ID count of each outcome lookup.
+// lookupObserver is a transport that receives the ID count of each outcome lookup. Its node has no item proofs.
 type lookupObserver func(idCount int)
 
 func (observe lookupObserver) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -26,6 +26,8 @@ func (observe lookupObserver) RoundTrip(request *http.Request) (*http.Response, 
 			return nil, err
 		}
 		observe(len(query.IDs))
+	} else if strings.HasSuffix(request.URL.Path, "/item-proof") {
+		request.URL.Path += "-of-a-later-release"
 	}
 	return http.DefaultTransport.RoundTrip(request)
 }

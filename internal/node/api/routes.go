@@ -55,6 +55,8 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.proofRead, "get-chain-proof", "/v1/blocks/{height}/proof", "The steps from an era to a block"}, s.getChainProof)
 	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), s.getRawBlock)
 	registerOperation(s, route{p.entryRead, "get-block-excerpt", "/v1/blocks/{height}/excerpt", "The parts of a block that prove some of its entries"}, s.describeResponses(mediaTypeBinary), s.getBlockExcerpt)
+	itemProof := route{p.entryRead, "get-item-proof", "/v1/blocks/{height}/item-proof", "The proof of items up to a block"}
+	registerOperation(s, itemProof, s.describeResponses(mediaTypeBinary), s.getItemProof)
 	registerGet(s, route{p.entryRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
 	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, s.listRejections)
 	registerGet(s, route{p.latestEntries, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)

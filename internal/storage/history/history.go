@@ -87,7 +87,8 @@ type Options struct {
 	Archive *archive.Archive
 	// Network, unless nil, reaches the archive nodes. Without them, only a node with an Archive prunes.
 	Network Network
-	// Headers, unless nil, prunes the headers of the source and fetches them. It requires Network.
+	// Headers, unless nil, prunes the headers of the source and fetches them, if there is a Network.
+	// ProveItems requires it.
 	Headers *prunedheaders.Pruner
 	// NodeKey distinguishes the node's disk from a copy of it on another node.
 	NodeKey types.PublicKey

@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -99,11 +100,22 @@ func copyProvenFields(item *types.RawItem) types.RawItem {
 	}
 }
 
-func (r *outcomeReader) seekProof(height uint64) (err error) {
-	if r.finality != nil && r.layout.header.Height == height {
+// seekTree is seekBlock for proveItem.
+func (r *outcomeReader) seekTree(height uint64) error {
+	if r.layout != nil && r.layout.header.Height == height {
 		return nil
 	}
-	if err := r.seekBlock(height); err != nil {
+	r.finality, r.upperTree, r.subtree = nil, nil, nil
+	err := r.seekBlock(height)
+	if err == nil && r.recent == nil {
+		r.upperTree = merkle.Build(r.layout.groupRoots)
+	}
+	return err
+}
+
+// seekProof is seekTree, and also sets finality.
+func (r *outcomeReader) seekProof(height uint64) (err error) {
+	if err := r.seekTree(height); err != nil || r.finality != nil {
 		return err
 	}
 	if r.recent != nil {
@@ -113,7 +125,10 @@ func (r *outcomeReader) seekProof(height uint64) (err error) {
 	if r.finality, err = r.index.allHeaders.ReadFinalityProof(height); err != nil {
 		return r.index.explainFailure(height, err)
 	}
-	r.upperTree, r.subtree = merkle.Build(r.layout.groupRoots), nil
+	if *r.finality.ProvenHeader() != r.layout.header {
+		r.finality = nil
+		return r.index.explainFailure(height, errors.New("the index has another header than the store"))
+	}
 	return nil
 }
 
@@ -150,7 +165,7 @@ func joinPaths(lower [][32]byte, lowerHeight int, upper [][32]byte) [][32]byte {
 }
 
 // loadSubtree rebuilds the subtree that starts at firstItem from the stored batches,
-// and verifies it against the finalized header.
+// and verifies it against the header.
 func (r *outcomeReader) loadSubtree(firstItem int) error {
 	if r.subtree != nil && r.subtreeItems[0].Index == firstItem {
 		return nil
@@ -167,11 +182,11 @@ func (r *outcomeReader) loadSubtree(firstItem int) error {
 		}
 		item := r.items[firstItem+index-r.items[0].Index]
 		item.Outcome = types.Outcome(r.group.outcomes[item.Index%groupItems])
-		leaves[index], r.subtreeItems = item.HashOutcome(r.finality.ProvenHeader().Rules(), item.Outcome), append(r.subtreeItems, item)
+		leaves[index], r.subtreeItems = item.HashOutcome(r.layout.header.Rules(), item.Outcome), append(r.subtreeItems, item)
 	}
 	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)
 	r.subtree, r.upperPath = merkle.Build(leaves), joinPaths(groupPath, groupHeight-subtreeHeight, r.upperTree.Path(r.groupIndex))
-	if !merkle.VerifyPath(r.finality.ProvenHeader().OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
+	if !merkle.VerifyPath(r.layout.header.OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
 		return r.index.explainFailure(height, fmt.Errorf("items from index %d do not match the outcome root", firstItem))
 	}
 	return nil

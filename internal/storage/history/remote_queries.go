@@ -29,6 +29,7 @@ const (
 	queryMemberIDs
 	queryAllIDs
 	queryHeader
+	queryItemProof
 )
 
 func newQuery(kind queryKind) query {
@@ -47,6 +48,8 @@ func newQuery(kind queryKind) query {
 		return new(allIDsQuery)
 	case queryHeader:
 		return new(headerQuery)
+	case queryItemProof:
+		return new(itemProofQuery)
 	}
 	return nil
 }

@@ -64,16 +64,21 @@ type treeReader struct {
 	*historyTree
 	remainingHeaderReads int
 	usesFrontierHashes   bool
-	// baseHeight is the lowest height whose header is not pruned, or 0. knownNodes lie below it or near it.
+	// baseHeight is the lowest height whose header is not pruned, or 0.
 	baseHeight uint64
+	// knownNodes has the nodes from the store's base and from pruned paths, and with keepsNodes all that were read.
 	knownNodes map[nodeID]types.Hash
+	keepsNodes bool
 }
 
 func (t *historyTree) newReader(maxHeaderReads int, usesFrontierHashes bool) *treeReader {
-	r := &treeReader{historyTree: t, remainingHeaderReads: maxHeaderReads, usesFrontierHashes: usesFrontierHashes}
+	r := &treeReader{
+		historyTree: t, remainingHeaderReads: maxHeaderReads, usesFrontierHashes: usesFrontierHashes,
+		knownNodes: map[nodeID]types.Hash{},
+	}
 	if pruned, canPrune := t.blocks.(prunedBlocks); canPrune {
 		base := pruned.GetHistoryBase()
-		r.baseHeight, r.knownNodes = base.BlockCount, map[nodeID]types.Hash{}
+		r.baseHeight = base.BlockCount
 		for index, id := range listFrontierNodes(base.BlockCount) {
 			r.knownNodes[id] = base.Roots[index]
 		}
@@ -82,11 +87,19 @@ func (t *historyTree) newReader(maxHeaderReads int, usesFrontierHashes bool) *tr
 }
 
 func (r *treeReader) readNode(id nodeID) (types.Hash, error) {
-	if hash, exists := r.frontierHashes.Load(id); exists && r.usesFrontierHashes {
-		return hash.(types.Hash), nil
-	}
 	if hash, exists := r.knownNodes[id]; exists {
 		return hash, nil
+	}
+	hash, err := r.computeNode(id)
+	if err == nil && r.keepsNodes {
+		r.knownNodes[id] = hash
+	}
+	return hash, err
+}
+
+func (r *treeReader) computeNode(id nodeID) (types.Hash, error) {
+	if hash, exists := r.frontierHashes.Load(id); exists && r.usesFrontierHashes {
+		return hash.(types.Hash), nil
 	}
 	if hash, exists := r.file.readNode(id); exists {
 		return hash, nil
@@ -151,18 +164,37 @@ func (t *historyTree) storeNodes(registry *ledger.Registry) (err error) {
 
 // ReadHistoryPath returns the path from the block at height to the HistoryRoot of
 // the block at laterHeight. It is empty unless height is below laterHeight.
-func (p *Prover) ReadHistoryPath(height, laterHeight uint64) (path types.HistoryPath, err error) {
-	if height >= laterHeight {
+func (p *Prover) ReadHistoryPath(height, laterHeight uint64) (types.HistoryPath, error) {
+	return p.NewPathReader(laterHeight).ReadPath(height)
+}
+
+// PathReader reads paths to one block, and computes each node once. It is not safe for concurrent use.
+type PathReader struct {
+	blocks      Blocks
+	tree        *treeReader
+	laterHeight uint64
+}
+
+// NewPathReader returns the reader of the paths to the block at laterHeight.
+func (p *Prover) NewPathReader(laterHeight uint64) *PathReader {
+	tree := p.tree.newReader(maxPathHeaderReads, true)
+	tree.keepsNodes = true
+	return &PathReader{blocks: p.Blocks, tree: tree, laterHeight: laterHeight}
+}
+
+// ReadPath is Prover.ReadHistoryPath.
+func (r *PathReader) ReadPath(height uint64) (path types.HistoryPath, err error) {
+	if height >= r.laterHeight {
 		return nil, nil
 	}
-	if tipHeight := p.Tip().Header.Height; laterHeight > tipHeight+1 {
-		return nil, fmt.Errorf("history of block %d at tip height %d: %w", laterHeight, tipHeight, blockstore.ErrNotFound)
+	if tipHeight := r.blocks.Tip().Header.Height; r.laterHeight > tipHeight+1 {
+		return nil, fmt.Errorf("history of block %d at tip height %d: %w", r.laterHeight, tipHeight, blockstore.ErrNotFound)
 	}
-	reader := p.tree.newReader(maxPathHeaderReads, true)
-	if err := reader.addPrunedPaths(p.Blocks, height, laterHeight); err != nil {
+	r.tree.remainingHeaderReads = maxPathHeaderReads
+	if err := r.tree.addPrunedPaths(r.blocks, height, r.laterHeight); err != nil {
 		return nil, err
 	}
-	proof, err := tlog.ProveRecord(int64(laterHeight), int64(height), reader)
+	proof, err := tlog.ProveRecord(int64(r.laterHeight), int64(height), r.tree)
 	for _, sibling := range proof {
 		path = append(path, types.Hash(sibling))
 	}

@@ -77,6 +77,11 @@ func (f *Fetcher) ProveHeader(height, historyHeight uint64) (*blockstore.ProvenH
 	return f.prover.ProveHeader(height, historyHeight)
 }
 
+// NewPathReader is that of the prover, for all heights. Its reads wait for the archive nodes.
+func (f *Fetcher) NewPathReader(laterHeight uint64) *prover.PathReader {
+	return f.prover.WithBlocks(f.GetBlockingView()).NewPathReader(laterHeight)
+}
+
 func (f *Fetcher) readHeader(height uint64) (*blockstore.ProvenHeader, error) {
 	if proven, isCached := f.cache.Get(height); isCached {
 		return proven, nil

@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
+	historyindex "marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -50,6 +51,25 @@ func (s *headerScript) checkProofs(h *Host) {
 		s.checkProof(h, height)
 	}
 	s.checkProof(h, h.Height())
+	s.checkItemProof(h, s.oldHeight)
+	s.checkItemProof(h, h.Height())
+}
+
+// checkItemProof requires that h proves the first item of each block with an invoice against historyHeight.
+func (s *headerScript) checkItemProof(h *Host, historyHeight uint64) {
+	s.t.Helper()
+	var positions []historyindex.Position
+	for _, paid := range s.invoices {
+		positions = append(positions, historyindex.Position{Height: s.history.outcomeHeights[paid.id]})
+	}
+	proof, err := h.process.index.ProveItems(s.t.Context(), positions, historyHeight)
+	if err == nil {
+		later := testnet.Must(h.Replica().Headers.GetBlockingView().ReadHeader(historyHeight))
+		err = proof.Verify(later, len(positions), func(index int) (uint64, uint32) { return positions[index].Height, 0 })
+	}
+	if err != nil {
+		s.t.Fatalf("%v has no valid proof of the items %v in block %d: %v", h, positions, historyHeight, err)
+	}
 }
 
 func (s *headerScript) checkProof(h *Host, height uint64) {

@@ -22,6 +22,7 @@ import (
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/internal/storage/prunedheaders"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -77,11 +78,13 @@ func (n *Network) AddNode(options Options) *Node {
 	fs, logger := vfs.NewMem(), slog.New(slog.NewTextHandler(n.tb.Output(), nil))
 	node := &Node{network: n, options: options, store: testnet.Must(blockstore.Open(fs, "blocks", n.Genesis))}
 	node.SetState(client.StateActive)
-	node.history = testnet.Must(history.Open(fs, "history", n.Genesis, node.store, n.chain.Ledger, history.Options{}))
+	proofs := prover.New(prover.Config{Genesis: n.Genesis, Scheme: n.Scheme, Blocks: node.store, GetRegistry: n.chain.Ledger.Registry})
+	headers := prunedheaders.NewPruner(prunedheaders.NewFetcher(node.store, proofs, nil), n.Genesis, nil, nil)
+	indexOptions := history.Options{Headers: headers}
+	node.history = testnet.Must(history.Open(fs, "history", n.Genesis, node.store, n.chain.Ledger, indexOptions))
 	node.Slasher = testnet.Must(voteindex.Open(fs, "votes", n.Scheme, logger, func(types.NodeID) bool { return true }))
 	n.tb.Cleanup(func() { n.reportError(errors.Join(node.history.Close(), node.store.Close(), node.Slasher.Close())) })
 
-	proofs := prover.New(prover.Config{Genesis: n.Genesis, Scheme: n.Scheme, Blocks: node.store, GetRegistry: n.chain.Ledger.Registry})
 	var index ingress.History = node.history
 	if options.WrapHistory != nil {
 		index = options.WrapHistory(index)
