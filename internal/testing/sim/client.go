@@ -55,7 +55,12 @@ func (c *Cluster) hasUsedSecondaryID(submitted *request) bool {
 
 // signRandomTransfers returns one member's transaction of transferCount transfers of one minor unit.
 func (c *Cluster) signRandomTransfers(transferCount int, hasLargestMemos bool) []byte {
-	from, transfers := c.random.IntN(len(c.MemberKeys)), make([]types.Transfer, transferCount)
+	return c.signMemberTransfers(c.random.IntN(len(c.MemberKeys)), transferCount, hasLargestMemos)
+}
+
+// signMemberTransfers is signRandomTransfers for the member at index from.
+func (c *Cluster) signMemberTransfers(from, transferCount int, hasLargestMemos bool) []byte {
+	transfers := make([]types.Transfer, transferCount)
 	for index := range transfers {
 		to := testnet.NewAccount(c.random.IntN(len(c.MemberKeys)), 0)
 		transfers[index] = types.Transfer{ID: c.generateID(), From: testnet.NewAccount(from, 0), To: to, Amount: 1}

@@ -19,6 +19,8 @@ type Hardware struct {
 type Limits struct {
 	// LinkBitsPerSecond applies to each direction.
 	LinkBitsPerSecond float64
+	// LossRatio of the packets from and to the host are dropped.
+	LossRatio float64
 	// CoreCount is the CPU time per second, at the costs in hardware_cpu.go.
 	CoreCount float64
 	// The limits of the disk apply only under Hardware.

@@ -34,6 +34,9 @@ func (c *Cluster) sendPacket(from, to *Host, payloadBytes int, receive func()) {
 	if hardware := c.config.Hardware; hardware != nil && from.Site != to.Site {
 		delay, isSent = hardware.SiteRoundTrip/2, isSent && !c.drawBool(hardware.LossRatio)
 	}
+	if lossRatio := max(from.Limits.LossRatio, to.Limits.LossRatio); lossRatio > 0 && c.drawBool(lossRatio) {
+		return
+	}
 	if !isSent || !from.canReach(to) {
 		return
 	}

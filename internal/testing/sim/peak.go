@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,19 @@ var PeakFaults = map[string]PeakFault{
 	"slow_disks": editHosts(func(h *Host) {
 		h.Limits.DiskOperationsPerSecond, h.Limits.DiskBytesPerSecond = 10, 1.25*(1<<20)
 	}),
+	"power": func(_ *Cluster, site []*Host) func() {
+		for _, h := range site {
+			stopped := h.Replica()
+			h.CutPower()
+			_ = stopped.Close() // It releases the files, and fails because a crashed process cannot write.
+		}
+		return func() {
+			for _, h := range site {
+				h.Start()
+			}
+		}
+	},
+	"lossy":        editHosts(func(h *Host) { h.Limits.LossRatio = 0.2 }),
 	"slow_links":   editHosts(func(h *Host) { h.Limits.LinkBitsPerSecond = 10e6 }),
 	byzantineFault: editHosts(func(h *Host) { h.Behavior = RelayNothing }),
 }
@@ -65,8 +79,13 @@ type PeakConfig struct {
 	// UsesLargeTransactions sends the bytes of TransfersPerSecond in about a ninth as many
 	// transactions, which takes less real time.
 	UsesLargeTransactions bool
-	Hardware              Hardware
-	Limits                Limits
+	// UsesOwnNodes makes each member send to its own validator, at rates that follow Zipf's law.
+	UsesOwnNodes bool
+	// FailsLeader postpones the fault until FailureDelay into a slot whose leader is at the faulty site.
+	FailsLeader  bool
+	FailureDelay time.Duration
+	Hardware     Hardware
+	Limits       Limits
 	// Fault is a key of PeakFaults. After a warm-up, the load runs for BaselineDuration before it
 	// and for RecoveryDuration after it.
 	Fault                                             string
@@ -85,15 +104,27 @@ type peakRun struct {
 	pending                     []map[types.IDDigest]*sample
 	faultStartedAt, finalizedAt time.Duration
 	finalizedHeight             uint64
+	clientRanks                 *rand.Zipf
 }
 
 // RunPeakLoad returns what the clients observe, in virtual time.
 func RunPeakLoad(config PeakConfig) *PeakResult {
 	r := newPeakRun(config)
 	r.RunUntil(stepTimeout, func() bool { return r.Height() >= 3 })
+	if config.FailsLeader {
+		r.RunFor(Slot / 4)
+	}
 	r.faultStartedAt = r.Elapsed() + peakWarmUp + config.BaselineDuration + r.drawDuration(Slot)
+	if config.FailsLeader {
+		r.faultStartedAt = r.predictFaultyLeader(r.faultStartedAt) + config.FailureDelay
+	}
 	r.Schedule(-r.getFaultTime(), func() {
-		r.Schedule(config.FaultDuration, PeakFaults[config.Fault](r.Cluster, r.listSite(faultySite)))
+		undo := PeakFaults[config.Fault](r.Cluster, r.listSite(faultySite))
+		r.Schedule(config.FaultDuration, func() {
+			stopped := r.listHosts(func(h *Host) bool { return !h.IsRunning() })
+			undo()
+			r.subscribeToBlocks(stopped)
+		})
 	})
 	r.startMeasurements()
 	r.runLoad(config.FaultDuration + config.RecoveryDuration - r.getFaultTime())
@@ -105,12 +136,23 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 	for _, h := range r.Hosts {
 		packetCount += h.devices.uplink.packetCount
 		dropCount += h.devices.uplink.dropCount + h.devices.downlink.dropCount
-		if r.updatePending(h, 0); h.IsRunning() {
+		if r.updatePending(h, &types.Header{}); h.IsRunning() {
 			testnet.Must(0, h.Replica().Close())
 		}
 	}
 	r.result.DropRatio, r.result.Violations = float64(dropCount)/float64(packetCount), r.Violations
 	return &r.result
+}
+
+// predictFaultyLeader returns the start of the first slot after earliest whose leader is at the faulty
+// site, if no view fails until then. A view has just started.
+func (r *peakRun) predictFaultyLeader(earliest time.Duration) time.Duration {
+	turn, startsAt := r.Hosts[0].process.turn, r.Elapsed().Truncate(Slot)
+	view := turn.View
+	for ; startsAt < earliest || r.Hosts[turn.FindLeader(view)].Site != faultySite; view++ {
+		startsAt += Slot
+	}
+	return startsAt
 }
 
 func newPeakRun(config PeakConfig) *peakRun {
@@ -130,6 +172,7 @@ func newPeakRun(config PeakConfig) *peakRun {
 		r.pending = append(r.pending, map[types.IDDigest]*sample{})
 	}
 	r.clientHosts, r.laggingHosts = r.ListOthers(r.listSite(faultySite)...), slices.Clone(r.Hosts)
+	r.clientRanks = rand.NewZipf(r.random, 1.01, 1, uint64(len(r.clientHosts)-1))
 	return r
 }
 
@@ -153,7 +196,11 @@ func (r *peakRun) startMeasurements() {
 		sent := r.result.trafficByKind[message.Kind]
 		r.result.trafficByKind[message.Kind] = traffic{sent.messageCount + 1, sent.sizeBytes + len(message.Payload)}
 	}
-	for _, h := range r.Hosts {
+	r.subscribeToBlocks(r.Hosts)
+}
+
+func (r *peakRun) subscribeToBlocks(hosts []*Host) {
+	for _, h := range hosts {
 		h.Replica().Chain.Subscribe(func(finalized *ledger.Finalized) { r.handleFinalized(h, &finalized.Block.Header) })
 	}
 }
@@ -170,7 +217,7 @@ func (r *peakRun) recordFinalityGap() {
 }
 
 func (r *peakRun) handleFinalized(h *Host, header *types.Header) {
-	r.updatePending(h, header.Height)
+	r.updatePending(h, header)
 	sinceFaultEnd := r.getFaultTime() - r.config.FaultDuration
 	if sinceFaultEnd >= 0 && !r.result.HasCaughtUp && header.Height+1 >= r.Height() {
 		r.laggingHosts = slices.DeleteFunc(r.laggingHosts, func(other *Host) bool { return other == h })
@@ -182,8 +229,9 @@ func (r *peakRun) handleFinalized(h *Host, header *types.Header) {
 	r.finalizedHeight = header.Height
 	if r.recordFinalityGap(); r.config.Blocks != nil {
 		fmt.Fprintf(r.config.Blocks,
-			"%7.3f s after the fault's start: height %d, view %d, %d items, final %v after its slot\n",
+			"%7.3f s after the fault's start: height %d, view %d, %d items, final %v after its slot (%v)\n",
 			r.getFaultTime().Seconds(), header.Height, header.View, header.OutcomeCount,
-			h.process.Now().Sub(r.Genesis.SlotEnd(header.Slot)).Round(time.Millisecond))
+			h.process.Now().Sub(r.Genesis.SlotEnd(header.Slot)).Round(time.Millisecond),
+			h.Replica().Context.Timeline.GetLastDurations())
 	}
 }

@@ -1,6 +1,11 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
 
 const (
 	loadInterval = 5 * time.Millisecond
@@ -20,6 +25,10 @@ type sample struct {
 	// transferCount is the number of transfers that the transaction stands for.
 	transferCount        float64
 	isSettled, isRefused bool
+	// ownHost is nil if the client uses any host.
+	ownHost *Host
+	// finalityDelay is the part of latency that follows the end of the block's slot.
+	finalityDelay time.Duration
 }
 
 func (r *peakRun) runLoad(duration time.Duration) {
@@ -32,8 +41,12 @@ func (r *peakRun) runLoad(duration time.Duration) {
 			burstCount += loadInterval.Seconds() * float64(r.config.BurstTransfersPerSecond)
 		}
 		for sentCount+1 <= burstCount+elapsed.Seconds()*float64(r.config.TransfersPerSecond) {
-			submitted := parseRequest(r.signRandomTransfers(transferCount, r.config.UsesLargeTransactions))
-			added := &sample{submittedAt: r.getFaultTime(), transferCount: 1}
+			added, member := &sample{submittedAt: r.getFaultTime(), transferCount: 1}, r.random.IntN(len(r.MemberKeys))
+			if r.config.UsesOwnNodes {
+				added.ownHost = r.clientHosts[r.clientRanks.Uint64()]
+				member = int(added.ownHost.Node)
+			}
+			submitted := parseRequest(r.signMemberTransfers(member, transferCount, r.config.UsesLargeTransactions))
 			if r.config.UsesLargeTransactions {
 				added.transferCount = float64(len(submitted.transaction.Bytes)) / typicalTransferBytes
 			}
@@ -45,7 +58,7 @@ func (r *peakRun) runLoad(duration time.Duration) {
 }
 
 func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff time.Duration) {
-	h, cost := drawElement(r.random, r.clientHosts...), refusalCost
+	h, cost := cmp.Or(tracked.ownHost, drawElement(r.random, r.clientHosts...)), refusalCost
 	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
 	case h.addTransaction(submitted):
 		r.pending[h.index][submitted.id], cost = tracked, admissionCost
@@ -64,11 +77,12 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 	h.chargeCPU(time.Duration(tracked.transferCount * float64(cost)))
 }
 
-// updatePending ends the wait of the transactions at h that are final up to height.
-func (r *peakRun) updatePending(h *Host, height uint64) {
+// updatePending ends the wait of the transactions at h that are final up to tip.
+func (r *peakRun) updatePending(h *Host, tip *types.Header) {
 	for id, tracked := range r.pending[h.index] {
 		tracked.latency = r.getFaultTime() - tracked.submittedAt
-		if outcomeHeight, hasOutcome := r.history.outcomeHeights[id]; hasOutcome && outcomeHeight <= height {
+		if outcomeHeight, hasOutcome := r.history.outcomeHeights[id]; hasOutcome && outcomeHeight <= tip.Height {
+			tracked.finalityDelay = h.process.Now().Sub(r.Genesis.SlotEnd(tip.Slot))
 			tracked.isSettled = true
 			delete(r.pending[h.index], id)
 		}
