@@ -23,6 +23,8 @@ type leader struct {
 	storage     *storage
 	incarnation *incarnation
 	state       *leaderState
+	// lastProposedView is the highest view whose proposal has arrived.
+	lastProposedView types.View
 }
 
 // leaderState is the progress in one view.
@@ -36,6 +38,8 @@ type leaderState struct {
 	kind types.PermitKind
 	// permitsDueAt is when the permits that validators send on entering the view have arrived.
 	permitsDueAt time.Duration
+	// isStreamAbandoned says that such a permit has outdated the own block. A view has only one stream.
+	isStreamAbandoned bool
 	// sealed is the unsigned proposal, from when its block is complete until it is sent.
 	sealed *protocol.Proposal
 	// sentProposal is the encoded proposal, once it has been sent at sentAt.
@@ -67,6 +71,9 @@ func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending fu
 			l.trigger.RunSoon()
 		})
 	}
+	if state.hasChosenBlock && l.ctx.Elapsed() <= state.permitsDueAt && l.status.Content().Permitted != nil {
+		state.hasChosenBlock, state.sealed, state.isStreamAbandoned = false, nil, true
+	}
 	switch permitted := l.status.Content().Permitted; {
 	case state.hasChosenBlock:
 	case permitted != nil:
@@ -76,7 +83,8 @@ func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending fu
 			l.scheduleRepeat(l.ctx.Tuning().Views.RoundDelay)
 		}
 	case !state.isViewStored:
-	case l.ctx.Elapsed() < state.permitsDueAt:
+	case l.ctx.Elapsed() < state.permitsDueAt && l.lastProposedView > l.status.GetSource().LastLink().View():
+		// Without a proposal a permit is unlikely, so the block is then built during this wait.
 		l.trigger.RunBy(state.permitsDueAt)
 	case isProofPending() && l.ctx.Elapsed()-state.enteredAt <= l.ctx.Tuning().Views.RoundDelay:
 		// Validators would refuse a source below a proof whose block is on its way.
@@ -85,6 +93,10 @@ func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending fu
 		l.chooseBlock()
 	}
 	if state.sealed == nil {
+		return nil
+	}
+	if l.ctx.Elapsed() <= state.permitsDueAt {
+		l.trigger.RunBy(state.permitsDueAt + 1)
 		return nil
 	}
 	if l.isFenced() {
@@ -127,14 +139,14 @@ func (l *leader) chooseBlock() {
 	if _, result := l.Chain.FindUnfinalized(source.Header.Hash()); result != nil {
 		isSlotFree := l.slots.getTimeUntilFreeSlot() <= 0
 		depth := source.Header.Height - l.status.GetHeight()
-		if !isSlotFree || source.Header.EndsEra || depth >= chain.MaxUnfinalizedDepth/2 {
+		if !isSlotFree || state.isStreamAbandoned || source.Header.EndsEra || depth >= chain.MaxUnfinalizedDepth/2 {
 			state.hasChosenBlock, state.sealed = true, &protocol.Proposal{Justification: *source}
 			return
 		}
 		registry = result.Registry
 	}
-	if sealDelay > l.slots.getMaxSealDelay() {
-		return // The genesis time is still ahead.
+	if sealDelay > l.slots.getMaxSealDelay() || state.isStreamAbandoned {
+		return // The genesis time is still ahead, or the view can have no further block.
 	}
 	state.hasChosenBlock = true
 	prologue := &chain.Prologue{View: l.turn.View, Slot: slot, Parent: *source}
@@ -143,8 +155,10 @@ func (l *leader) chooseBlock() {
 		prologue.Registrations = l.incarnation.roster.SelectRegistrations(l.ctx.GenesisHash, registry, l.incarnation.describeSelf())
 	}
 	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, seal broadcast.Seal) {
-		state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, Seal: seal}
-		l.trigger.RunSoon()
+		if !state.isStreamAbandoned {
+			state.sealed = &protocol.Proposal{Justification: types.Justification{Header: *header}, Seal: seal}
+			l.trigger.RunSoon()
+		}
 	})
 }
 

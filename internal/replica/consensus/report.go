@@ -83,7 +83,7 @@ func (e *Engine) describeStall() string {
 		return "the next slot has not ended by the local clock"
 	}
 	description := fmt.Sprintf("view %d, led by validator %d, has not finalized a block", e.turn.View, e.turn.Leader)
-	if reason := e.pacemaker.GetTimeoutReason(); reason != "" {
+	if reason := e.pacemaker.DescribeTimeout(); reason != "" {
 		description += ": " + reason
 	}
 	return description

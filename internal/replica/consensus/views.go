@@ -19,12 +19,12 @@ func (e *Engine) HandleProgress(view types.View) { e.pacemaker.RecordProgress(e.
 
 // HandleStreamFailure reports that the leader of view does not deliver an acceptable block.
 func (e *Engine) HandleStreamFailure(view types.View, err error) {
+	reason := pacemaker.ReasonRefused
 	if errors.Is(err, pipeline.ErrSlowLeader) {
-		e.pacemaker.ReportSlowLeader(view, err.Error())
-		e.trigger.RunSoon()
-		return
+		reason = pacemaker.ReasonOmitsBatches
 	}
-	e.refuseView(view, "the leader's block was not accepted: "+err.Error())
+	e.pacemaker.ReportLeader(view, reason, err.Error())
+	e.trigger.RunSoon()
 }
 
 // HandlePrologue reports the unverified start of a leader's block.
@@ -44,8 +44,8 @@ func (e *Engine) HandlePrologue(sender wire.Peer, prologue *chain.Prologue) {
 	}
 }
 
-func (e *Engine) refuseView(view types.View, reason string) {
-	e.pacemaker.Refuse(view, reason)
+func (e *Engine) refuseView(view types.View, detail string) {
+	e.pacemaker.ReportLeader(view, pacemaker.ReasonRefused, detail)
 	e.trigger.RunSoon()
 }
 
@@ -55,14 +55,16 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	mustSkip := view == types.FirstView(view.Era()) || (e.version4 != nil && (e.version4.MustSkip(view) || e.version4.IsViewBlocked()))
+	_, clockOffset := e.Peers.GetTiming(e.turn.Leader)
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), MustSkip: mustSkip, MayLackPermit: e.incarnation.mayLackPermit(),
-		IsProposalOutdated: e.isProposalOutdated(), CertificateCount: e.countPendingCertificates(), Lag: e.ctx.GetLag(),
+		IsProposalOutdated: e.isProposalOutdated(), CertificateCount: e.countPendingCertificates(),
+		Lag: e.ctx.GetLag(), LeaderClockLag: max(-clockOffset, 0),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
 	if actions.Sign {
-		e.ctx.Logger.Debug("timed out", "view", view, "leader", e.turn.Leader, "reason", e.pacemaker.GetTimeoutReason())
+		e.ctx.Logger.Debug("timed out", "view", view, "leader", e.turn.Leader, "reason", e.pacemaker.DescribeTimeout())
 		e.storage.storeAndSign(signer.Request{Timeout: view}, func(response signer.Response, _ *protocol.Status) {
 			e.pacemaker.HandleSignature(view, response.Timeout)
 			e.trigger.RunSoon()

@@ -11,6 +11,8 @@ type Views struct {
 	// IdleLimit is how long a leader may send nothing, and LateLimit how long after the
 	// expected seal its block may lack finality. A scale of at least 1 multiplies both.
 	IdleLimit, LateLimit time.Duration
+	// From its seal until its proposal, a leader may be silent for SealSilenceLimit and a round trip.
+	SealSilenceLimit time.Duration
 	// LeaderProbeDelay is the leader's silence after which the next leaders are probed.
 	LeaderProbeDelay time.Duration
 	// PermitWait is how long a leader may send nothing while it may lack validators for any kind of permit.
@@ -27,13 +29,10 @@ type Views struct {
 	// The scale is at least the loop's lag over LagPerScale, up to MaxLagScale.
 	LagPerScale time.Duration
 	MaxLagScale float64
-	// From OverloadScale on, no leader is replaced merely for being slow.
-	OverloadScale float64
-	// After MaxOptionalViewChanges without finality, a view is no longer ended merely to save
-	// time. Wrong verdicts could otherwise change views as fast as the network allows.
-	MaxOptionalViewChanges int
-	// A view with an outdated proposal has unscaled limits, also after MaxOptionalViewChanges, except
-	// for one of FullLimitViewInterval views while such views repeat.
+	// No view ends early once a block or a view change has needed OverloadScale. After MaxEarlyTimeouts
+	// without finality, neither does one of FullLimitViewInterval views.
+	OverloadScale         float64
+	MaxEarlyTimeouts      int
 	FullLimitViewInterval uint64
 	// From UnpacedCertificates on one block, each further one postpones timeouts, by IdleLimit and twice as
 	// long per CertificatesPerDoubling. The block then never reaches types.MaxCertificatesPerBlock.
@@ -83,19 +82,20 @@ func newViews(slot time.Duration) Views {
 		IdleLimit:        slot / 4,
 		LateLimit:        slot / 2,
 		LeaderProbeDelay: slot * 3 / 20,
+		SealSilenceLimit: slot / 16,
 		PermitWait:       slot,
 		StallDuration:    2 * slot,
 
-		ScaleGrowth:            1.5,
-		ScaleDecay:             0.5,
-		MaxScale:               8,
-		MaxMeasuredScale:       4,
-		MaxScaleWithFinality:   2,
-		LagPerScale:            slot / 50,
-		MaxLagScale:            3,
-		OverloadScale:          2,
-		MaxOptionalViewChanges: 8,
-		FullLimitViewInterval:  4,
+		ScaleGrowth:           1.5,
+		ScaleDecay:            0.5,
+		MaxScale:              8,
+		MaxMeasuredScale:      4,
+		MaxScaleWithFinality:  2,
+		LagPerScale:           slot / 50,
+		MaxLagScale:           3,
+		OverloadScale:         2,
+		MaxEarlyTimeouts:      4,
+		FullLimitViewInterval: 4,
 
 		UnpacedCertificates:     types.MaxCertificatesPerBlock / 2,
 		CertificatesPerDoubling: 16,

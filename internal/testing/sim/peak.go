@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -104,6 +105,7 @@ type peakRun struct {
 	pending                     []map[types.IDDigest]*sample
 	faultStartedAt, finalizedAt time.Duration
 	finalizedHeight             uint64
+	samplesByID                 map[types.IDDigest]*sample
 	clientRanks                 *rand.Zipf
 }
 
@@ -166,7 +168,7 @@ func newPeakRun(config PeakConfig) *peakRun {
 			clusterConfig.Byzantine.Add(types.NodeID(index))
 		}
 	}
-	r := &peakRun{Cluster: NewCluster(clusterConfig), config: config}
+	r := &peakRun{Cluster: NewCluster(clusterConfig), config: config, samplesByID: map[types.IDDigest]*sample{}}
 	for index, h := range r.Hosts {
 		h.Site = sites[index]
 		r.pending = append(r.pending, map[types.IDDigest]*sample{})
@@ -193,6 +195,7 @@ func assignSites(validatorCount int) (stakes []uint64, sites []int) {
 func (r *peakRun) startMeasurements() {
 	r.result, r.finalizedAt = PeakResult{trafficByKind: map[wire.Kind]traffic{}, hostCount: len(r.Hosts)}, r.Elapsed()
 	r.onSend = func(message *Message) {
+		r.recordForwarding(message)
 		sent := r.result.trafficByKind[message.Kind]
 		r.result.trafficByKind[message.Kind] = traffic{sent.messageCount + 1, sent.sizeBytes + len(message.Payload)}
 	}
@@ -201,6 +204,7 @@ func (r *peakRun) startMeasurements() {
 
 func (r *peakRun) subscribeToBlocks(hosts []*Host) {
 	for _, h := range hosts {
+		h.Replica().Batches.SubscribeToBatches(func(batch *broadcast.Batch) { r.recordBatch(h, batch) })
 		h.Replica().Chain.Subscribe(func(finalized *ledger.Finalized) { r.handleFinalized(h, &finalized.Block.Header) })
 	}
 }

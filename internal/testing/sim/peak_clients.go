@@ -27,6 +27,7 @@ type sample struct {
 	isSettled, isRefused bool
 	// ownHost is nil if the client uses any host.
 	ownHost *Host
+	stages  stageTimes
 	// finalityDelay is the part of latency that follows the end of the block's slot.
 	finalityDelay time.Duration
 }
@@ -62,6 +63,7 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
 	case h.addTransaction(submitted):
 		r.pending[h.index][submitted.id], cost = tracked, admissionCost
+		r.samplesByID[submitted.id], tracked.stages.transaction = tracked, submitted.transaction.Bytes
 		r.Schedule(clientWait, func() {
 			if !tracked.isSettled && r.getFaultTime()-tracked.submittedAt < clientTimeout {
 				drawElement(r.random, r.clientHosts...).addTransaction(submitted)
@@ -83,7 +85,8 @@ func (r *peakRun) updatePending(h *Host, tip *types.Header) {
 		tracked.latency = r.getFaultTime() - tracked.submittedAt
 		if outcomeHeight, hasOutcome := r.history.outcomeHeights[id]; hasOutcome && outcomeHeight <= tip.Height {
 			tracked.finalityDelay = h.process.Now().Sub(r.Genesis.SlotEnd(tip.Slot))
-			tracked.isSettled = true
+			tracked.isSettled, tracked.stages.transaction = true, nil
+			delete(r.samplesByID, id)
 			delete(r.pending[h.index], id)
 		}
 	}

@@ -88,24 +88,6 @@ func (r *PeakResult) FindWorstInterval(from, until time.Duration) (p99, startsAt
 	return p99, startsAt
 }
 
-// FormatWaits divides the waits of a period. A transfer that is in no block of the slot in which it was
-// submitted has missed a seal, by the rest of that slot.
-func (r *PeakResult) FormatWaits(from, until time.Duration) string {
-	var finalityDelays, missedBy Latencies
-	for _, tracked := range r.samples {
-		if tracked.isSettled && tracked.submittedAt >= from && tracked.submittedAt < until {
-			finalityDelays = append(finalityDelays, tracked.finalityDelay)
-			if untilSeal := tracked.latency - tracked.finalityDelay; untilSeal > Slot {
-				missedBy = append(missedBy, untilSeal-Slot)
-			}
-		}
-	}
-	slices.Sort(finalityDelays)
-	slices.Sort(missedBy)
-	return fmt.Sprintf("finality after the slot: %v; %.1f%% missed a seal, submitted before it by: %v",
-		finalityDelays, 100*float64(len(missedBy))/float64(len(finalityDelays)), missedBy)
-}
-
 // MeasureGoodput returns the transfers per second that settled in a period, whenever they were submitted.
 func (r *PeakResult) MeasureGoodput(from, until time.Duration) (settledPerSecond float64) {
 	for _, tracked := range r.samples {

@@ -27,6 +27,7 @@ type production struct {
 	offerers types.Bitmap
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
+	sealAt     time.Duration
 
 	availability                *availability
 	reportTimer, heartbeatTimer *loop.Trigger
@@ -48,7 +49,10 @@ type production struct {
 // Produce builds and streams a block until sealAt. onSealed is called once the
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
-	current := &production{parentView: prologue.Parent.LastLink().View(), isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue)}
+	current := &production{
+		parentView: prologue.Parent.LastLink().View(), sealAt: sealAt,
+		isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+	}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
 		if current.isFinished = true; err != nil {
@@ -119,7 +123,11 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
 	p.streams.PublishSegment(payload, shape)
 	p.events.OnProgress(p.turn.View)
-	p.production.heartbeatTimer.RunAt(p.ctx.Elapsed() + p.tuning.HeartbeatInterval)
+	now, interval := p.ctx.Elapsed(), p.tuning.HeartbeatInterval
+	if sealInterval := p.tuning.SealHeartbeatInterval; !p.peers.IsCongested() {
+		interval = min(interval, max(p.production.sealAt+sealInterval/2-now, sealInterval))
+	}
+	p.production.heartbeatTimer.RunAt(now + interval)
 }
 
 func (p *Pipeline) publishPart(next Part) {

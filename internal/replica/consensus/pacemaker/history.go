@@ -10,14 +10,14 @@ import (
 
 // history is what earlier views have shown about the network.
 type history struct {
-	// scale multiplies the limits.
+	// scale multiplies the limits. It grows with each late leader, and so with any outage.
 	scale float64
-	// failedViewCount counts the views that were left since the last finalized block.
-	failedViewCount int
-	// lastOutdatedView is the last view whose timeout had cause.isOutdated, or zero.
-	lastOutdatedView types.View
-	// leaderFailureCount counts the suspensions of the current leader in its consecutive views without finality.
-	leaderFailureCount int
+	// measuredScale is the part of scale that the last block, the last view change or the lag has needed.
+	measuredScale float64
+	// earlyTimeoutCount counts the views that ended for an early reason, up to lastEarlyView. A finalized
+	// block resets it, and so do FullLimitViewInterval other views in a row.
+	earlyTimeoutCount int
+	lastEarlyView     types.View
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
 	certificateCount int
 	pausedUntil      time.Duration
@@ -25,6 +25,14 @@ type history struct {
 
 func (h *history) scaleLimit(limit time.Duration) time.Duration {
 	return time.Duration(float64(limit) * h.scale)
+}
+
+func (h *history) scaleByMeasurement(limit time.Duration) time.Duration {
+	return time.Duration(float64(limit) * h.measuredScale)
+}
+
+func (h *history) recordMeasurement(scale float64) {
+	h.measuredScale, h.scale = max(scale, 1), max(h.scale, scale, 1)
 }
 
 // recordCertificateCount paces the justifications of one block. Each takes a view change, and so the
@@ -43,62 +51,56 @@ func (p *Pacemaker) recordCertificateCount(in Input) {
 
 // recordOutcome runs on leaving a view. That takes a quorum, so a halt changes nothing.
 func (p *Pacemaker) recordOutcome(now time.Duration) {
-	h, view := &p.history, &p.view
+	h, view, timeout := &p.history, &p.view, p.view.timeout
 	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
-		h.failedViewCount, h.leaderFailureCount = 0, 0
-		neededScale := max(h.scale*p.tuning.ScaleDecay, view.usage*p.tuning.ScaleGrowth, 1)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {
 			maxScale = p.tuning.MaxScale
 		}
-		h.scale = min(neededScale, maxScale)
+		h.scale, h.earlyTimeoutCount = h.scale*p.tuning.ScaleDecay, 0
+		h.recordMeasurement(min(view.usage*p.tuning.ScaleGrowth, maxScale))
 		return
 	}
-	h.failedViewCount++
-	if view.timeout != nil && view.timeout.isOutdated {
-		h.lastOutdatedView = view.View
+	if uint64(view.View-h.lastEarlyView) >= p.tuning.FullLimitViewInterval {
+		h.earlyTimeoutCount = 0
 	}
-	isLeaderDown := p.detector.GetDutyHealth(view.Leader, peers.DutyLead) == peers.Down
-	// A view change is one round of signatures, like each step of a view. A much longer
-	// one measures a halt instead.
-	if view.timeout != nil && now-view.timeout.startedAt < p.tuning.StallDuration {
-		usage := float64(now-view.timeout.startedAt) / float64(p.tuning.IdleLimit)
-		// A quick view change without congestion shows that an earlier overload has ended.
-		if isLeaderDown && !view.isCongested && usage*p.tuning.ScaleGrowth < 1 && h.scale >= p.tuning.OverloadScale {
-			h.scale = max(h.scale*p.tuning.ScaleDecay, p.tuning.OverloadScale)
-			return
-		}
-		h.scale = max(h.scale, min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
+	if timeout == nil {
+		return
 	}
-	hasFailed := view.timeout != nil && (view.timeout.isLate || view.timeout.isRefusal)
-	// Higher limits would only postpone the verdict on the next silent leader.
-	wasSilent := isLeaderDown && !view.hasProgress
-	if !hasFailed || wasSilent || p.assessLeader(view.Leader) >= peers.Behind {
+	if timeout.reason.isEarly() {
+		h.earlyTimeoutCount, h.lastEarlyView = h.earlyTimeoutCount+1, view.View
+	}
+	// A view change is one round of signatures, like each step of a view. A much longer one measures a halt instead.
+	if duration := now - timeout.startedAt; duration < p.tuning.StallDuration {
+		usage := float64(duration) / float64(p.tuning.IdleLimit)
+		h.recordMeasurement(min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
+	}
+	if !timeout.reason.blamesLeader() || p.hasLeaderStopped() {
 		return
 	}
 	// A leader that fails again may be faulty, which says nothing about the network.
-	if view.timeout.isLate && (view.isCongested || p.detector.CountFailures(view.Leader, peers.DutyLead) == 0) {
+	if timeout.reason.isDeadline() && (view.isCongested || p.detector.CountFailures(view.Leader, peers.DutyLead) == 0) {
 		h.scale = min(h.scale*p.tuning.ScaleGrowth, p.tuning.MaxScale)
 	}
 	if !view.isCongested {
 		p.detector.RecordFailure(view.Leader, peers.DutyLead)
-		h.leaderFailureCount++
 	}
 }
 
-// hasLeaderFailedRepeatedly reports whether the leader has failed two views since another validator led. The
-// detector forgives all leaders once they exceed a third of the stake, so this cannot end every view.
-func (p *Pacemaker) hasLeaderFailedRepeatedly() bool {
-	const minFailureCount = 2
-	return min(p.history.leaderFailureCount, p.detector.CountFailures(p.view.Leader, peers.DutyLead)) >= minFailureCount
+// hasLeaderStopped reports whether an outage explains the view's failure. Higher limits would
+// then only postpone the verdict on the next leader.
+func (p *Pacemaker) hasLeaderStopped() bool {
+	leader := p.view.Leader
+	isUnanswered := p.detector.GetSilence(leader) > p.tuning.SealSilenceLimit+p.detector.TypicalRoundTrip()
+	return p.assessLeader(leader) >= peers.Behind || (isUnanswered && (!p.view.isCongested || !p.view.hasProgress))
 }
 
-// assessLeader corrects the detector's verdict by the scale, which follows a sudden overload
+// assessLeader corrects the detector's verdict by the measured scale, which follows a sudden overload
 // sooner than the detector's round trips do.
 func (p *Pacemaker) assessLeader(node types.NodeID) peers.Health {
 	health, silence := p.detector.GetDutyHealth(node, peers.DutyLead), p.detector.GetSilence(node)
-	mayStillAnswer := silence > 0 && silence < p.history.scaleLimit(2*p.tuning.IdleLimit)-p.tuning.IdleLimit
+	mayStillAnswer := silence > 0 && silence < p.history.scaleByMeasurement(2*p.tuning.IdleLimit)-p.tuning.IdleLimit
 	if health == peers.Down && mayStillAnswer {
 		return peers.Slow
 	}

@@ -4,7 +4,7 @@
 package pacemaker
 
 import (
-	"cmp"
+	"math"
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -14,8 +14,15 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const (
+	never = time.Duration(math.MaxInt64)
+	// minSealSilence covers the pauses of a healthy process, and so does not depend on the slot.
+	minSealSilence = 200 * time.Millisecond
+)
+
 // Detector is the failure detector.
 type Detector interface {
+	GetHealth(node types.NodeID) peers.Health
 	GetDutyHealth(node types.NodeID, duty peers.Duty) peers.Health
 	CountFailures(node types.NodeID, duty peers.Duty) int
 	RecordFailure(node types.NodeID, duty peers.Duty)
@@ -40,6 +47,8 @@ type Input struct {
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
 	Lag time.Duration
+	// LeaderClockLag is how far the leader's clock is behind the own, or zero.
+	LeaderClockLag time.Duration
 }
 
 // Actions are what the caller must do after Advance.
@@ -74,18 +83,19 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
-	// hasProbed refers to the next leaders.
+	// hasProbed says that the next leaders were probed since the last progress.
 	hasProbed  bool
 	probeRound probeRoundState
 
-	// refusal and complaint are the reasons given to Refuse and ReportSlowLeader.
-	refusal, complaint string
+	// reported is the strongest reason given to ReportLeader, and detail describes it.
+	reported Reason
+	detail   string
 	// timeout is nil until the validator times out.
 	timeout *timeoutState
 }
 
 type timeoutState struct {
-	cause
+	reason              Reason
 	startedAt, repeatAt time.Duration
 	share               *bls.Share
 	sendCount           int
@@ -93,27 +103,15 @@ type timeoutState struct {
 	resendAt map[types.NodeID]time.Duration
 }
 
-// cause is why a validator times out.
-type cause struct {
-	reason string
-	// isLate means that a limit has passed, and isRefusal that the leader's block was refused.
-	isLate, isRefusal bool
-	// isOutdated means that Input.IsProposalOutdated has shortened the view.
-	isOutdated bool
-}
-
 // New returns a pacemaker. EnterView must precede other calls.
 func New(values *tuning.Views, detector Detector) *Pacemaker {
-	return &Pacemaker{tuning: values, detector: detector, history: history{scale: 1}}
+	return &Pacemaker{tuning: values, detector: detector, history: history{scale: 1, measuredScale: 1}}
 }
 
 // EnterView leaves the current view and starts the timers of turn.
 func (p *Pacemaker) EnterView(now time.Duration, turn schedule.Turn) {
 	if p.view.Schedule != nil {
 		p.recordOutcome(now)
-	}
-	if turn.Leader != p.view.Leader {
-		p.history.leaderFailureCount = 0
 	}
 	p.view = viewState{Turn: turn, enteredAt: now, progressAt: now}
 }
@@ -125,7 +123,7 @@ func (p *Pacemaker) RecordFinality(now time.Duration) { p.finalizedAt, p.view.ha
 func (p *Pacemaker) RecordProgress(now time.Duration, view types.View) {
 	if view == p.view.View {
 		p.measureUsage(now)
-		p.view.progressAt, p.view.hasProgress = now, true
+		p.view.progressAt, p.view.hasProgress, p.view.hasProbed = now, true, false
 	}
 }
 
@@ -135,17 +133,10 @@ func (p *Pacemaker) RecordProposal(now time.Duration, view types.View) {
 	p.view.hasProposal = p.view.hasProposal || view == p.view.View
 }
 
-// Refuse gives up on view for reason. The validator still signs in it.
-func (p *Pacemaker) Refuse(view types.View, reason string) {
-	if view == p.view.View {
-		p.view.refusal = cmp.Or(p.view.refusal, reason)
-	}
-}
-
-// ReportSlowLeader is like Refuse for a leader that is only too slow. It has no effect under overload.
-func (p *Pacemaker) ReportSlowLeader(view types.View, reason string) {
-	if view == p.view.View {
-		p.view.complaint = cmp.Or(p.view.complaint, reason)
+// ReportLeader takes ReasonRefused or ReasonOmitsBatches for view. The validator still signs in that view.
+func (p *Pacemaker) ReportLeader(view types.View, reason Reason, detail string) {
+	if view == p.view.View && p.view.reported != ReasonRefused {
+		p.view.reported, p.view.detail = reason, detail
 	}
 }
 
@@ -159,7 +150,8 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 // Advance returns the actions that are due.
 func (p *Pacemaker) Advance(in Input) Actions {
 	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
-	p.history.scale = max(p.history.scale, min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale))
+	lagScale := min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale)
+	p.history.recordMeasurement(max(p.history.measuredScale, lagScale))
 	if p.recordCertificateCount(in); p.view.timeout != nil {
 		return p.repeatTimeout(in)
 	}
@@ -170,16 +162,19 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		p.view.progressAt, p.view.SealAt = in.Now, max(p.view.SealAt, in.Now)
 	}
 	p.measureUsage(in.Now)
-	idleAt, lateAt := p.getDeadlines()
-	actions := Actions{AdvanceBy: min(idleAt, lateAt)}
-	// A leader that misses one segment may have failed together with its successors.
-	if probeAt := p.getProbeTime(); !p.view.hasProbed && (in.Now >= probeAt || p.isWaitingForPermit(in)) {
+	silentAt, lateAt := p.getDeadlines(in.Now)
+	sealDeadline := p.getSealDeadline(in)
+	actions := Actions{AdvanceBy: min(silentAt, lateAt, sealDeadline)}
+	// A leader that misses one segment may have failed together with its successors. Their
+	// answers are due by the timeout, which then goes to one that has answered.
+	probeAt := min(p.getProbeTime(), sealDeadline-3*p.detector.TypicalRoundTrip()/2)
+	if !p.view.hasProbed && (in.Now >= probeAt || p.isWaitingForPermit(in)) {
 		p.view.hasProbed, actions.Probes = true, p.listLeaders(p.view.View)
 	} else if !p.view.hasProbed {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
-	if found := p.findCause(in); found.reason != "" {
-		p.view.timeout = &timeoutState{cause: found, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
+	if reason := p.findReason(in); reason != ReasonNone {
+		p.view.timeout = &timeoutState{reason: reason, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
 	}
@@ -199,14 +194,29 @@ func (p *Pacemaker) getTimerStarts() (idleFrom, lateFrom time.Duration) {
 	return p.view.progressAt, p.view.SealAt
 }
 
-func (p *Pacemaker) getDeadlines() (idleAt, lateAt time.Duration) {
+// getDeadlines counts an open probe as silence, also from before the view. The leaders of a
+// failed site therefore share one wait.
+func (p *Pacemaker) getDeadlines(now time.Duration) (silentAt, lateAt time.Duration) {
 	idleFrom, lateFrom := p.getTimerStarts()
+	if silence := p.detector.GetSilence(p.view.Leader); silence > 0 && !p.view.hasProgress {
+		idleFrom = min(idleFrom, now-silence)
+	}
 	return idleFrom + p.history.scaleLimit(p.tuning.IdleLimit), lateFrom + p.history.scaleLimit(p.tuning.LateLimit)
+}
+
+// getSealDeadline applies to a leader that streams a block. From its seal on it sends frequent
+// heartbeats until the proposal, because all transfers of the slot would wait for its replacement.
+func (p *Pacemaker) getSealDeadline(in Input) time.Duration {
+	if !p.view.hasProgress || p.view.hasProposal || !p.allowsEarlyTimeout() {
+		return never
+	}
+	limit := max(p.tuning.SealSilenceLimit+p.detector.TypicalRoundTrip(), minSealSilence)
+	return max(p.view.progressAt, p.view.SealAt+in.LeaderClockLag) + limit
 }
 
 func (p *Pacemaker) getProbeTime() time.Duration {
 	idleFrom, _ := p.getTimerStarts()
-	return idleFrom + p.history.scaleLimit(p.tuning.LeaderProbeDelay)
+	return idleFrom + p.history.scaleByMeasurement(p.tuning.LeaderProbeDelay)
 }
 
 func (p *Pacemaker) measureUsage(now time.Duration) {
@@ -216,69 +226,21 @@ func (p *Pacemaker) measureUsage(now time.Duration) {
 	p.view.usage = max(p.view.usage, idleUsage, lateUsage)
 }
 
-func (p *Pacemaker) findCause(in Input) cause {
-	view, health := &p.view, p.assessLeader(p.view.Leader)
-	idleAt, lateAt := p.getDeadlines()
-	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
-	isEarly := !view.hasProgress || (!view.hasProposal && in.Now < view.SealAt-p.tuning.IdleLimit)
-	// Under overload every leader looks slow, and a view change takes as long as a block.
-	isCheapToReplace := p.history.scale < p.tuning.OverloadScale && !view.isCongested
-	switch {
-	case in.MustSkip:
-		return cause{reason: "the view is skipped"}
-	case view.refusal != "":
-		return cause{reason: view.refusal, isRefusal: true}
-	case p.isWaitingForPermit(in) && in.Now >= view.enteredAt+max(p.tuning.PermitWait, p.history.scaleLimit(p.tuning.IdleLimit)):
-		return cause{reason: "the leader reaches too few validators for a permit"}
-	case in.Now >= idleAt:
-		return cause{reason: "the leader makes no progress", isLate: true}
-	case in.Now >= lateAt:
-		return cause{reason: "the leader has not finalized in time", isLate: true}
-	case health >= peers.Behind && !isProgressing:
-		return cause{reason: "the leader is " + health.String()}
-	case in.IsProposalOutdated && (!p.hasRecentOutdatedView() || !p.isFullLimitView()) && p.hasMissedQuorum(in.Now):
-		return cause{reason: "the proposal's source is outdated", isOutdated: true}
-	case isEarly && !view.isCongested && p.hasLeaderFailedRepeatedly():
-		return cause{reason: "the leader has failed its previous views"}
-	case p.history.failedViewCount >= p.tuning.MaxOptionalViewChanges:
-		return cause{}
-	case view.complaint != "" && isCheapToReplace:
-		return cause{reason: view.complaint, isRefusal: true}
-	case health == peers.Slow && isEarly && isCheapToReplace && !p.IsStalled(in.Now):
-		return cause{reason: "the leader is slow"}
-	default:
-		return cause{}
-	}
-}
-
-// isFullLimitView selects some views, so that faulty validators cannot shorten all views of a slow network.
-func (p *Pacemaker) isFullLimitView() bool {
-	return uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
-}
-
-// hasRecentOutdatedView includes the previous view with full limits, so that two of those in a row are never shortened.
-func (p *Pacemaker) hasRecentOutdatedView() bool {
-	last := p.history.lastOutdatedView
-	return last > 0 && uint64(p.view.View-last) <= p.tuning.FullLimitViewInterval
-}
-
-// hasMissedQuorum reports whether signatures are overdue by the unscaled limit, without congestion.
-func (p *Pacemaker) hasMissedQuorum(now time.Duration) bool {
-	idleFrom, _ := p.getTimerStarts()
-	return !p.view.isCongested && now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
-}
-
 // IsStalled reports whether finality is overdue.
 func (p *Pacemaker) IsStalled(now time.Duration) bool {
 	return now-p.finalizedAt > p.tuning.StallDuration
 }
 
-// GetTimeoutReason returns why the validator has timed out the current view, or "".
-func (p *Pacemaker) GetTimeoutReason() string {
-	if p.view.timeout == nil {
+// DescribeTimeout returns why the validator has timed out the current view, or "".
+func (p *Pacemaker) DescribeTimeout() string {
+	switch timeout := p.view.timeout; {
+	case timeout == nil:
 		return ""
+	case timeout.reason == p.view.reported:
+		return timeout.reason.String() + ": " + p.view.detail
+	default:
+		return timeout.reason.String()
 	}
-	return p.view.timeout.reason
 }
 
 // CountTimeouts returns the number of views that the validator has timed out.

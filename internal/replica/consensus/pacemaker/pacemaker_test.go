@@ -43,6 +43,7 @@ func (s *script) GetDutyHealth(node types.NodeID, _ peers.Duty) peers.Health {
 	return s.health[node]
 }
 
+func (s *script) GetHealth(node types.NodeID) peers.Health          { return s.health[node] }
 func (s *script) CountFailures(node types.NodeID, _ peers.Duty) int { return s.failureCounts[node] }
 func (s *script) RecordFailure(node types.NodeID, _ peers.Duty)     { s.failureCounts[node]++ }
 func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.failureCounts, node) }
@@ -72,7 +73,7 @@ func (s *script) streamFor(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.now += stepTime
 		if s.RecordProgress(s.now, s.view.View); s.Advance(Input{Now: s.now}).Sign {
-			s.t.Fatalf("timed out at %v: %s", s.now, s.GetTimeoutReason())
+			s.t.Fatalf("timed out at %v: %s", s.now, s.DescribeTimeout())
 		}
 	}
 }
@@ -84,7 +85,7 @@ func (s *script) expectTimeoutAfter(expected time.Duration) {
 		s.now = actions.AdvanceBy
 	}
 	if s.now-startedAt != expected {
-		s.t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, expected, s.GetTimeoutReason())
+		s.t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, expected, s.DescribeTimeout())
 	}
 }
 
@@ -97,15 +98,25 @@ func TestTimeoutDelays(t *testing.T) {
 		"down_leader":   {func(s *script) { s.health[0] = peers.Down }, 0},
 		"leader_behind": {func(s *script) { s.health[0] = peers.Behind }, 0},
 		"slow_leader":   {func(s *script) { s.health[0] = peers.Slow }, 0},
-		"refused_block": {func(s *script) { s.Refuse(s.view.View, "invalid") }, 0},
-		"other_view":    {func(s *script) { s.Refuse(s.view.View+1, "invalid") }, slot / 4},
+		"refused_block": {func(s *script) { s.ReportLeader(s.view.View, ReasonRefused, "invalid") }, 0},
+		"other_view":    {func(s *script) { s.ReportLeader(s.view.View+1, ReasonRefused, "") }, slot / 4},
 		"never_sealed":  {func(s *script) { s.streamFor(slot*3/2 - stepTime) }, stepTime},
 		"slow_near_the_seal": {func(s *script) {
 			s.streamFor(slot * 7 / 8)
 			s.health[0] = peers.Slow
+		}, slot/8 + minSealSilence},
+		"silent_at_the_seal": {func(s *script) { s.streamFor(slot) }, minSealSilence},
+		"congested_at_the_seal": {func(s *script) {
+			s.isCongested = true
+			s.streamFor(slot)
 		}, slot / 4},
+		"probed_before_the_view": {func(s *script) { s.silence = slot / 4 }, 0},
 		"slow_during_a_stall": {func(s *script) {
 			s.now, s.health[0] = 3*slot, peers.Slow
+			s.enterViewOf(0)
+		}, 0},
+		"suspended_once_during_a_stall": {func(s *script) {
+			s.now, s.failureCounts[0] = 3*slot, 1
 			s.enterViewOf(0)
 		}, slot / 4},
 		"silent_after_the_seal": {func(s *script) {
@@ -142,18 +153,41 @@ func TestSlowViewChangeRaisesTheLimitsAndStopsOptionalOnes(t *testing.T) {
 	s.expectTimeoutAfter(0)
 	s.now, s.silence = slot/2, slot/2
 	s.enterViewOf(1)
-	s.ReportSlowLeader(s.view.View, "too few batches")
+	s.ReportLeader(s.view.View, ReasonOmitsBatches, "too few batches")
 	s.expectTimeoutAfter(3 * slot / 4)
 }
 
-func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
-	s := newScript(t)
-	s.health[0] = peers.Slow
-	for range s.tuning.MaxOptionalViewChanges {
-		s.expectTimeoutAfter(0)
-		s.enterViewOf(0)
+// enterView enters view, whose seal is expected in one slot.
+func (s *script) enterView(view types.View) {
+	turn := s.NewTurn(view)
+	turn.SealAt = s.now + slot
+	s.EnterView(s.now, turn)
+}
+
+func TestEarlyTimeoutsSpareEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
+	for reason, provoke := range map[Reason]func(*script){
+		ReasonSlow:         func(s *script) { s.health[s.view.Leader] = peers.Slow },
+		ReasonOmitsBatches: func(s *script) { s.ReportLeader(s.view.View, ReasonOmitsBatches, "") },
+		ReasonOutdated:     func(s *script) { s.RecordProposal(s.now-slot/2, s.view.View) },
+	} {
+		s, sparedViews := newScript(t), []types.View{}
+		for view := types.View(101); view <= 120; view++ {
+			s.enterView(view)
+			s.history.scale = s.tuning.MaxScale
+			clear(s.failureCounts)
+			if provoke(s); !s.Advance(Input{Now: s.now, IsProposalOutdated: reason == ReasonOutdated}).Sign {
+				sparedViews = append(sparedViews, view)
+			} else if s.view.timeout.reason != reason {
+				t.Fatalf("view %d ended because %v, expected %v", view, s.view.timeout.reason, reason)
+			}
+			if view == 112 {
+				s.RecordFinality(s.now)
+			}
+		}
+		if expected := []types.View{108, 112, 120}; !slices.Equal(sparedViews, expected) {
+			t.Errorf("%v: views %v kept their limits, expected %v", reason, sparedViews, expected)
+		}
 	}
-	s.expectTimeoutAfter(slot / 4)
 }
 
 func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
@@ -161,7 +195,7 @@ func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
 	s.expectTimeoutAfter(slot / 4)
 	s.enterViewOf(1)
 	s.health[1] = peers.Down
-	s.Refuse(s.view.View, "invalid")
+	s.ReportLeader(s.view.View, ReasonRefused, "invalid")
 	s.expectTimeoutAfter(0)
 	s.enterViewOf(0)
 	if s.expectTimeoutAfter(0); s.failureCounts[0] != 1 || s.failureCounts[1] != 0 {
@@ -177,7 +211,7 @@ func TestCongestionRaisesTheLimitsAndAddsNoWork(t *testing.T) {
 	s := newScript(t)
 	s.isCongested, s.health[0] = true, peers.Slow
 	for _, limit := range []time.Duration{500, 750, 1125} {
-		s.ReportSlowLeader(s.view.View, "too few batches")
+		s.ReportLeader(s.view.View, ReasonOmitsBatches, "too few batches")
 		s.expectTimeoutAfter(limit * time.Millisecond)
 		s.enterViewOf(0)
 	}
@@ -191,20 +225,23 @@ func TestCongestionRaisesTheLimitsAndAddsNoWork(t *testing.T) {
 	}
 }
 
-func TestSilentLeadersLowerTheLimitsAfterAnOverload(t *testing.T) {
+func TestOutageDoesNotPostponeTheVerdictOnAFailedLeader(t *testing.T) {
 	s := newScript(t)
-	s.history.scale, s.health[0], s.silence = s.tuning.MaxScale, peers.Down, slot/2
-	for _, limit := range []time.Duration{2 * slot, slot, slot / 2, slot / 2} {
-		s.expectTimeoutAfter(limit)
-		s.enterViewOf(0)
+	s.history.scale = s.tuning.MaxScale
+	s.streamFor(slot / 2)
+	s.now += s.tuning.LeaderProbeDelay
+	if probes := s.Advance(Input{Now: s.now}).Probes; !slices.Contains(probes, 0) {
+		t.Fatalf("probed %v, expected the silent leader", probes)
 	}
+	s.health[0], s.silence = peers.Down, slot/4
+	s.expectTimeoutAfter(0)
 }
 
 func TestTimeoutGoesToTheNextLiveLeaderAndThenToEveryone(t *testing.T) {
 	s := newScript(t)
 	leaders := s.listLeaders(s.view.View + 1)
 	s.health[leaders[0]], s.health[leaders[1]] = peers.Down, peers.Down
-	s.Refuse(s.view.View, "invalid")
+	s.ReportLeader(s.view.View, ReasonRefused, "invalid")
 	s.expectTimeoutAfter(0)
 	s.HandleSignature(s.view.View, &bls.Share{})
 	var reached types.Bitmap
@@ -246,10 +283,14 @@ func TestRepeatsToOneRecipientAreSpacedByTheValidatorCount(t *testing.T) {
 
 func TestSilentLeaderDoesNotRaiseTheLimits(t *testing.T) {
 	s := newScript(t)
-	s.history.scale, s.isCongested, s.health[0], s.silence = 2, true, peers.Down, slot/4
+	s.history.recordMeasurement(2)
+	s.isCongested, s.health[0], s.silence = true, peers.Down, slot/2
 	for range 3 {
-		s.expectTimeoutAfter(slot / 2)
+		s.expectTimeoutAfter(0)
 		s.enterViewOf(0)
+	}
+	if s.history.scale != 2 {
+		t.Errorf("the scale is %v, expected 2", s.history.scale)
 	}
 }
 
@@ -269,18 +310,16 @@ func TestProbeRoundSlowsDownWithoutAQuorum(t *testing.T) {
 	}
 }
 
-// Only repeated timeouts of this kind can keep a slow network from finalizing.
-func TestOnlyARepeatedOutdatedProposalGetsFullLimits(t *testing.T) {
+// Only repeated early timeouts can keep a slow network from finalizing.
+func TestEarlierOutdatedProposalsOfAnOutageSpendNoBudget(t *testing.T) {
 	s := newScript(t)
-	for index, view := range []types.View{8, 12, 16} {
-		turn := s.NewTurn(view)
-		now := time.Duration(index) * slot
-		turn.SealAt = now + slot
-		s.EnterView(now, turn)
+	for view := types.View(101); view <= 112; view++ {
+		s.enterView(view)
 		s.history.scale = s.tuning.MaxScale
-		s.RecordProposal(now, view)
-		if hasTimedOut := s.Advance(Input{Now: now + slot/2, IsProposalOutdated: true}).Sign; hasTimedOut != (view != 12) {
-			t.Errorf("view %d timed out after half a slot: %t, expected %t", view, hasTimedOut, view != 12)
+		s.RecordProposal(s.now-slot/2, view)
+		isOutdated := view <= 106 || view == 112
+		if hasTimedOut := s.Advance(Input{Now: s.now, IsProposalOutdated: isOutdated}).Sign; hasTimedOut != isOutdated {
+			t.Errorf("view %d timed out after half a slot: %t, expected %t", view, hasTimedOut, isOutdated)
 		}
 	}
 }
@@ -294,7 +333,7 @@ func TestOutdatedProposalGetsScaledLimitsOnlyInSomeViewsOrUnderCongestion(t *tes
 		turn := s.NewTurn(test.view)
 		turn.SealAt = slot
 		s.EnterView(0, turn)
-		s.history.scale, s.isCongested, s.history.lastOutdatedView = s.tuning.MaxScale, test.isCongested, test.view-1
+		s.history.scale, s.isCongested, s.history.earlyTimeoutCount = s.tuning.MaxScale, test.isCongested, s.tuning.MaxEarlyTimeouts
 		s.RecordProposal(0, test.view)
 		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsProposalOutdated: test.isOutdated}).Sign
 		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsProposalOutdated: test.isOutdated}).Sign; isEarly || hasTimedOut != test.expectTimeout {
@@ -311,7 +350,7 @@ func TestLeaderThatMayLackAPermitGetsASlotAndIsNotBlamed(t *testing.T) {
 			s.now += stepTime
 		}
 		if s.now-startedAt != slot {
-			t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, slot, s.GetTimeoutReason())
+			t.Fatalf("timed out after %v, expected %v: %s", s.now-startedAt, slot, s.DescribeTimeout())
 		}
 		s.enterViewOf(0)
 	}

@@ -78,6 +78,15 @@ func (p *Pacemaker) listRecipients() []types.NodeID {
 			recipients = append(recipients, node)
 		}
 	}
+	// A leader with an open probe may have failed together with the current one.
+	for _, node := range p.listLeaders(p.view.View + 1) {
+		if len(recipients) >= maxCount || slices.ContainsFunc(recipients, p.hasAnswered) {
+			break
+		}
+		if p.assessLeader(node) == peers.Healthy && p.hasAnswered(node) {
+			recipients = append(recipients, node)
+		}
+	}
 	for offset := 0; sendCount >= 2 && offset < maxCount; offset++ {
 		position := (uint64(p.view.View) + uint64(sendCount*maxCount+offset)) % uint64(len(validators))
 		if node := validators[position].Index; !slices.Contains(recipients, node) {
@@ -86,6 +95,8 @@ func (p *Pacemaker) listRecipients() []types.NodeID {
 	}
 	return recipients
 }
+
+func (p *Pacemaker) hasAnswered(node types.NodeID) bool { return p.detector.GetSilence(node) == 0 }
 
 // probeRoundState is the progress of probing all validators in the current view.
 type probeRoundState struct {
