@@ -18,44 +18,59 @@ const (
 	minMultiExpPoints = 16
 )
 
-// batch verifies checks as one random linear combination, with one Miller loop per
-// distinct message and one for all signatures.
+// batch verifies checks as one random linear combination. It takes one Miller loop for all signatures,
+// and one per distinct message or per distinct aggregate key, whichever are fewer.
 type batch struct {
+	keys         []curve.G1Affine
+	messages     []curve.G2Affine
 	signatures   []curve.G2Affine
 	coefficients []fr.Element
-	groups       map[string]keyGroup
 }
 
-// keyGroup holds the aggregate keys of the checks that have the same message.
-type keyGroup struct {
-	keys         []curve.G1Affine
-	coefficients []fr.Element
-}
-
-func (b *batch) addCheck(key curve.G1Affine, message []byte, signature curve.G2Affine) {
+func (b *batch) addCheck(key curve.G1Affine, message, signature curve.G2Affine) {
 	// One coefficient can be 1 without loss of soundness, so a single check needs no multiplication.
 	coefficient := fr.One()
-	if len(b.signatures) == 0 {
-		b.groups = make(map[string]keyGroup)
-	} else {
+	if len(b.signatures) > 0 {
 		var entropy [coefficientBytes]byte
 		_, _ = rand.Read(entropy[:]) // crypto/rand.Read never returns an error.
 		coefficient.Add(&coefficient, new(fr.Element).SetBytes(entropy[:]))
 	}
-	b.signatures = append(b.signatures, signature)
-	b.coefficients = append(b.coefficients, coefficient)
-	group := b.groups[string(message)]
-	b.groups[string(message)] = keyGroup{append(group.keys, key), append(group.coefficients, coefficient)}
+	b.keys, b.messages = append(b.keys, key), append(b.messages, message)
+	b.signatures, b.coefficients = append(b.signatures, signature), append(b.coefficients, coefficient)
 }
 
-func (b *batch) verifyChecks(hashToCurve func([]byte) curve.G2Affine) bool {
+func (b *batch) verifyChecks() bool {
 	var keys []curve.G1Affine
 	var messages []curve.G2Affine
-	for message, group := range b.groups {
-		keys = append(keys, combinePoints(group.keys, group.coefficients))
-		messages = append(messages, hashToCurve([]byte(message)))
+	byKey, byMessage := groupIndexes(b.keys), groupIndexes(b.messages)
+	if len(byKey) < len(byMessage) {
+		keys, messages = combineGroups(byKey, b.messages, b.coefficients)
+	} else {
+		messages, keys = combineGroups(byMessage, b.keys, b.coefficients)
 	}
 	return checkPairing(keys, messages, combinePoints(b.signatures, b.coefficients))
+}
+
+func groupIndexes[T comparable](values []T) map[T][]int {
+	groups := map[T][]int{}
+	for index, value := range values {
+		groups[value] = append(groups[value], index)
+	}
+	return groups
+}
+
+// combineGroups returns the value that each group shares, and the linear combination of its points.
+func combineGroups[K comparable, T any, P affinePoint[T]](
+	groups map[K][]int, points []T, coefficients []fr.Element,
+) (shared []K, sums []T) {
+	for value, indexes := range groups {
+		terms, factors := make([]T, len(indexes)), make([]fr.Element, len(indexes))
+		for position, index := range indexes {
+			terms[position], factors[position] = points[index], coefficients[index]
+		}
+		shared, sums = append(shared, value), append(sums, combinePoints[T, P](terms, factors))
+	}
+	return shared, sums
 }
 
 // checkPairing reports whether the product of e(keys[i], messages[i]) equals e(generator, signature).

@@ -35,6 +35,8 @@ func BenchmarkVerify(b *testing.B) {
 	run("1x640", bls.NewScheme(), true, first)
 	run("1x1000", bls.NewScheme(), true, large)
 	run("2x640", bls.NewScheme(), true, first, second)
+	others, _ := production.signCheck(b, "1", 1, 640)
+	run("2x640_other_signers", bls.NewScheme(), true, first, others)
 	run("256x1", bls.NewScheme(), true, singles...)
 	run("cached640", bls.NewScheme(), false, first)
 	fake, _ := implementation{blstest.NewScheme, blstest.NewSigner}.signCheck(b, "0", 0, 640)

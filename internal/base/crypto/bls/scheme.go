@@ -16,6 +16,7 @@ import (
 const (
 	maxCachedChecks = 8192
 	maxCachedKeys   = 8192
+	maxCachedSums   = 32
 	keysPerChunk    = 32
 	// firstBatchChecks covers a usual proof in one batch.
 	firstBatchChecks  = 4
@@ -27,6 +28,8 @@ type checkDigest [sha256.Size]byte
 type scheme struct {
 	passedChecks *lru.Cache[checkDigest, struct{}]
 	keyPoints    *lru.Cache[PublicKey, *curve.G1Affine]
+	// keySums is keyed by digestKeys. The rounds of a view, and the late votes of most blocks, have equal signers.
+	keySums *lru.Cache[checkDigest, curve.G1Affine]
 }
 
 // NewScheme returns a Scheme with its own bounded caches of passed checks and decompressed keys.
@@ -34,6 +37,7 @@ func NewScheme() Scheme {
 	return &scheme{
 		passedChecks: newCache[checkDigest, struct{}](maxCachedChecks),
 		keyPoints:    newCache[PublicKey, *curve.G1Affine](maxCachedKeys),
+		keySums:      newCache[checkDigest, curve.G1Affine](maxCachedSums),
 	}
 }
 
@@ -67,10 +71,10 @@ func (s *scheme) verifyBatch(checks []Check, computeDigest func(*Check) checkDig
 		if !valid {
 			return false
 		}
-		pending.addCheck(key, check.Message, signature)
+		pending.addCheck(key, hashToCurve(check.Message), signature)
 		digests[digest] = true
 	}
-	if len(digests) > 0 && !pending.verifyChecks(hashToCurve) {
+	if len(digests) > 0 && !pending.verifyChecks() {
 		return false
 	}
 	for digest := range digests {
@@ -94,27 +98,27 @@ func (s *scheme) VerifyPossessions(keys []PublicKey, proofs []Signature) bool {
 	return s.verifyBatch(checks, digestPossession, func(key []byte) curve.G2Affine { return hashToG2(key, possessionDomain) })
 }
 
-// digestPossession hashes 144 bytes and digestCheck 128+48n, so they never collide.
+// digestPossession hashes 144 bytes and digestCheck 160, so they never collide.
 func digestPossession(check *Check) checkDigest {
 	return sha256.Sum256(slices.Concat(check.Message, check.Signature[:]))
 }
 
-// digestCheck hashes an injective encoding of check: only the last field has a variable length.
-func digestCheck(check *Check) (digest checkDigest) {
-	messageDigest := sha256.Sum256(check.Message)
-	hasher := sha256.New()
-	hasher.Write(messageDigest[:])
-	hasher.Write(check.Signature[:])
-	if len(check.Keys) > 0 {
-		// The keys are contiguous byte arrays; one Write avoids buffering each of them.
-		hasher.Write(unsafe.Slice(&check.Keys[0][0], len(check.Keys)*len(PublicKey{})))
-	}
-	hasher.Sum(digest[:0])
-	return digest
+func digestCheck(check *Check) checkDigest {
+	messageDigest, keysDigest := sha256.Sum256(check.Message), digestKeys(check.Keys)
+	return sha256.Sum256(slices.Concat(messageDigest[:], keysDigest[:], check.Signature[:]))
+}
+
+// digestKeys hashes the keys as the contiguous bytes that they are.
+func digestKeys(keys []PublicKey) checkDigest {
+	return sha256.Sum256(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(keys))), len(keys)*len(PublicKey{})))
 }
 
 // sumKeys fails on an invalid key and on a sum at infinity, which would verify every message.
 func (s *scheme) sumKeys(keys []PublicKey) (total curve.G1Affine, valid bool) {
+	digest := digestKeys(keys)
+	if total, valid = s.keySums.Get(digest); valid {
+		return total, true
+	}
 	if !s.cacheKeys(keys) {
 		return total, false
 	}
@@ -126,8 +130,10 @@ func (s *scheme) sumKeys(keys []PublicKey) (total curve.G1Affine, valid bool) {
 		}
 		sum.AddMixed(point)
 	}
-	total.FromJacobian(&sum)
-	return total, !total.IsInfinity()
+	if valid = !total.FromJacobian(&sum).IsInfinity(); valid && len(keys) > 1 {
+		s.keySums.Add(digest, total)
+	}
+	return total, valid
 }
 
 // cacheKeys decodes the uncached keys on all cores, which is most of a new process's first check.
