@@ -103,6 +103,7 @@ type Replica struct {
 	Keeper    *keeper.Keeper
 	Pool      *mempool.Pool
 	Pipeline  *pipeline.Pipeline
+	Batches   *batchpool.Pool
 	Syncer    *blocksync.Syncer
 	Fetcher   *chain.Fetcher
 	Enforcer  *enforcer.Enforcer
@@ -173,6 +174,7 @@ func (r *Replica) openChain() (err error) {
 		FindHeld: func(hashes []types.Hash) [][]byte { return batches.FindContents(hashes) },
 	})
 	batches = batchpool.New(r.Context, repairer, r.Chain.Registry(), r.bodies)
+	r.Batches = batches
 	r.Pipeline = pipeline.New(r.Context, pipeline.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Repairer: repairer, Batches: batches,
 		Events: pipeline.Events{

@@ -240,7 +240,15 @@ func (e *Engine) advance() {
 	e.advancePacemaker()
 	e.updateSelfDiagnosis()
 	e.recordPhase()
-	e.trigger.RunBy(e.ctx.Elapsed() + max(e.ctx.Slot/ticksPerSlot, e.ctx.GetLag()))
+	if !e.isOnlyFollowingStream() {
+		e.trigger.RunBy(e.ctx.Elapsed() + max(e.ctx.Slot/ticksPerSlot, e.ctx.GetLag()))
+	}
+}
+
+// isOnlyFollowingStream reports whether there is nothing to retry, so that the pacemaker's timers suffice.
+func (e *Engine) isOnlyFollowingStream() bool {
+	isIdle := e.Peers.Role() == peers.RoleActive && len(e.pending.proofs) == 0 && !e.Peers.IsSelf(e.turn.Leader)
+	return isIdle && e.version4 == nil && e.pacemaker.IsStreaming(e.ctx.Elapsed())
 }
 
 // advanceRole applies rules 11 to 14.

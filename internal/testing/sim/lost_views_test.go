@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,14 +151,14 @@ func TestPermitThatOneValidatorHoldsCostsNoView(t *testing.T) {
 	s.requireFinalizedView(view+1, leader)
 }
 
-// The seed's schedule has eight consecutive Byzantine leaders. Each streams its block, and withholds its proposal.
+// The seed's schedule has eight consecutive Byzantine leaders. Each proposes its block, and withholds its permit.
 func TestConsecutiveByzantineLeadersDoNotExceedTheDeadline(t *testing.T) {
 	knownissue.ExpectFailure(t, byzantineDelayIssue, "no finality within", func(t *testing.T) {
 		const firstByzantineView = 34
 		s := NewScript(t, Config{Seed: 828, Stakes: EqualStakes(22), Byzantine: types.NewBitmap(0, 1, 2, 3, 4, 5, 6)})
 		s.WaitForView(firstByzantineView, s.Hosts...)
 		s.Drop(func(m *Message) bool {
-			return (m.Kind == wire.KindProposal || m.Kind == wire.KindTimeout) && m.From.isByzantine()
+			return slices.Contains([]wire.Kind{wire.KindAnnouncement, wire.KindStatus, wire.KindTimeout}, m.Kind) && m.From.isByzantine()
 		})
 		s.requireFinalityWithin(finalityDeadline)
 	})

@@ -119,6 +119,7 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 	r.faultStartedAt = r.Elapsed() + peakWarmUp + config.BaselineDuration + r.drawDuration(Slot)
 	if config.FailsLeader {
 		r.faultStartedAt = r.predictFaultyLeader(r.faultStartedAt) + config.FailureDelay
+		r.RunFor(-r.getFaultTime() - peakWarmUp - config.BaselineDuration)
 	}
 	r.Schedule(-r.getFaultTime(), func() {
 		undo := PeakFaults[config.Fault](r.Cluster, r.listSite(faultySite))

@@ -226,6 +226,11 @@ func (p *Pacemaker) measureUsage(now time.Duration) {
 	p.view.usage = max(p.view.usage, idleUsage, lateUsage)
 }
 
+// IsStreaming reports whether the leader's segments arrive on time, and its proposal has yet to come.
+func (p *Pacemaker) IsStreaming(now time.Duration) bool {
+	return p.view.hasProgress && !p.view.hasProposal && p.view.timeout == nil && now < p.getProbeTime()
+}
+
 // IsStalled reports whether finality is overdue.
 func (p *Pacemaker) IsStalled(now time.Duration) bool {
 	return now-p.finalizedAt > p.tuning.StallDuration
