@@ -96,6 +96,18 @@ func TestBatchRejectsSwappedSignatures(t *testing.T) {
 	})
 }
 
+// Checks of equal signers share a Miller loop.
+func TestBatchOfEqualSignersRejectsSwappedSignatures(t *testing.T) {
+	first, _ := production.signCheck(t, "first", 0, 5)
+	second, _ := production.signCheck(t, "second", 0, 5)
+	if !bls.NewScheme().Verify(first, second) {
+		t.Error("two valid checks failed")
+	}
+	if first.Signature, second.Signature = second.Signature, first.Signature; bls.NewScheme().Verify(first, second) {
+		t.Error("two checks with swapped signatures passed")
+	}
+}
+
 func TestPossessionProofIsBoundToKeyAndDomain(t *testing.T) {
 	runWithEachImplementation(t, func(t *testing.T, i implementation) {
 		scheme, key, proof := i.newScheme(), i.newSigner(1).PublicKey(), i.newSigner(1).ProvePossession()

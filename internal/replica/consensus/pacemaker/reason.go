@@ -48,7 +48,7 @@ func (r Reason) blamesLeader() bool {
 func (p *Pacemaker) findReason(in Input) Reason {
 	view, health := &p.view, p.assessLeader(p.view.Leader)
 	silentAt, lateAt := p.getDeadlines(in.Now)
-	hasWaitedForPermit := in.Now >= view.enteredAt+p.history.scaleLimit(p.tuning.PermitWait)
+	hasWaitedForPermit := in.Now >= view.enteredAt+max(p.tuning.PermitWait, p.history.scaleLimit(p.tuning.IdleLimit))
 	isProgressing := view.hasProgress && in.Now < p.getProbeTime()
 	switch {
 	case in.MustSkip, p.isWaitingForPermit(in) && hasWaitedForPermit:
