@@ -84,6 +84,9 @@ type ReplicaStatus struct {
 	PeerCount int `json:"peer_count"`
 	// ConnectedStakeRatio is the share of stake, from 0 to 1, of this node and its connected peers.
 	ConnectedStakeRatio float64 `json:"connected_stake_ratio"`
+	// IsWideArea says that a quorum needs validators at other sites, and IsIsolated that none of those answers.
+	IsWideArea bool `json:"wide_area,omitzero"`
+	IsIsolated bool `json:"isolated,omitzero"`
 	// PeerHeight is the highest finalized height that a peer claims.
 	PeerHeight uint64 `json:"peer_height"`
 	// MissedVoteCount counts, since the process started, the finalized blocks that recorded no vote of this validator.

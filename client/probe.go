@@ -13,9 +13,11 @@ import (
 const (
 	// A request that is unanswered after probeDelay triggers probes of its node, because
 	// a silent node, a cut-off node and a wait for finality look alike.
-	probeDelay    = time.Second
-	probeInterval = 250 * time.Millisecond
-	probeTimeout  = 2 * time.Second
+	probeDelay = 500 * time.Millisecond
+	// A node is probed once per probeInterval if its site can be cut off, and else once per maxProbeInterval.
+	probeInterval    = 250 * time.Millisecond
+	maxProbeInterval = time.Second
+	probeTimeout     = 2 * time.Second
 	// A probe asks maxComparedNodes of the next maxCandidateNodes for a block that its node lacks.
 	maxCandidateNodes = 8
 	maxComparedNodes  = 3
@@ -25,11 +27,15 @@ var errNodeSilent = errors.New("node does not answer liveness probes")
 
 // behindError reports that the node at aheadIndex has proven a block that the probed node lacks.
 type behindError struct {
+	// height is 0 if the probed node is silent or isolated, while the other is ready.
 	height     uint64
 	aheadIndex int
 }
 
 func (e *behindError) Error() string {
+	if e.height == 0 {
+		return "node does not answer or reaches no other site, while another node is ready"
+	}
 	return fmt.Sprintf("node has not finalized block %d, which another node has proven final", e.height)
 }
 
@@ -52,7 +58,7 @@ func (c *Client) checkNode(node *endpoint) error {
 	defer node.probe.mutex.Unlock()
 	if time.Now().After(node.probe.validUntil) {
 		validity, verdict := c.probeNode(node)
-		node.probe.validUntil, node.probe.verdict = time.Now().Add(min(max(validity, probeInterval/2), probeDelay)), verdict
+		node.probe.validUntil, node.probe.verdict = time.Now().Add(min(max(validity, probeInterval/2), maxProbeInterval)), verdict
 	}
 	return node.probe.verdict
 }
@@ -65,7 +71,7 @@ func (p *probeCache) recordStatus(status *Status, slot time.Duration) time.Durat
 		p.advancedAt = time.Now()
 	}
 	p.height, p.probedAt = height, time.Now()
-	remaining := status.Finalized.BlockTime.Add(3 * slot / 2).Sub(status.Time)
+	remaining := status.Finalized.BlockTime.Add(slot + max(slot/3, probeDelay)).Sub(status.Time)
 	if status.PeerHeight > height {
 		return remaining
 	}
@@ -78,18 +84,24 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 	defer cancel()
 	isNetworkStalled := false
 	defer func() { node.probe.isNetworkStalled.Store(isNetworkStalled) }()
-	status, err := c.fetchStatus(ctx, node)
+	status, err := c.fetchProbedStatus(ctx, node)
 	if err != nil {
 		if hasAnswered := GetCode(err) != "" || errors.Is(err, ErrInvalidResponse); hasAnswered {
-			return probeDelay, nil
+			return maxProbeInterval, nil
 		}
-		return probeDelay, errNodeSilent
+		if replacement, isReplaced := errors.AsType[*behindError](err); isReplaced {
+			return maxProbeInterval, replacement
+		}
+		return maxProbeInterval, errNodeSilent
 	}
 	slot := time.Duration(status.SlotMilliseconds) * time.Millisecond
 	if c.config.Genesis != nil {
 		slot = c.config.Genesis.SlotDuration()
 	}
 	if validity = node.probe.recordStatus(status, slot); validity > 0 {
+		if status.IsWideArea {
+			validity = min(validity, probeInterval)
+		}
 		return validity, nil
 	}
 	minHeight := status.Finalized.Height + 1
@@ -97,10 +109,10 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 		// The node is only busy, and copies of its transactions would add to every node's load.
 		minHeight++
 	}
-	comparedCount, interval := maxComparedNodes, slot/4
-	if isLongStall := -validity > slot/2; isLongStall {
+	comparedCount, interval := maxComparedNodes, slot/8
+	if isLongStall := -validity > slot*2/3; isLongStall {
 		// All clients probe during a stall, and must not prolong it.
-		comparedCount, interval = 1, probeDelay
+		comparedCount, interval = 1, maxProbeInterval
 	}
 	behind := c.findNodeAhead(node, minHeight, comparedCount)
 	if isNetworkStalled = behind == nil; isNetworkStalled {
@@ -110,7 +122,30 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 	if latest, err := c.fetchStatus(ctx, node); err != nil || latest.Finalized.Height > status.Finalized.Height {
 		return 0, nil
 	}
-	return probeDelay, behind
+	return maxProbeInterval, behind
+}
+
+// fetchProbedStatus returns a *behindError if another node is ready, and node is isolated or has not
+// answered within half of probeTimeout.
+func (c *Client) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(probeTimeout/2, func() {
+		if replacement := c.findNodeAhead(node, 0, maxComparedNodes); replacement != nil {
+			cancel(replacement)
+		}
+	}).Stop()
+	status, err := c.fetchStatus(ctx, node)
+	if err != nil {
+		return nil, errors.Join(err, context.Cause(ctx))
+	}
+	// Once the block is overdue, probeNode asks the other nodes at a pace that suits a stall.
+	if status.IsIsolated && !node.probe.isNetworkStalled.Load() {
+		if replacement := c.findNodeAhead(node, 0, maxComparedNodes); replacement != nil {
+			return nil, replacement
+		}
+	}
+	return status, nil
 }
 
 func (c *Client) fetchStatus(ctx context.Context, node *endpoint) (*Status, error) {
@@ -142,14 +177,14 @@ func (c *Client) findNodeAhead(node *endpoint, minHeight uint64, comparedCount i
 	return nil
 }
 
-// hasProvenHeight reports whether node is ready and proves a block at minHeight or above.
+// hasProvenHeight reports whether node is ready, is not isolated, and proves a block at minHeight or above.
 // Without Config.Genesis, the node's claim counts, as in every other answer.
 func (c *Client) hasProvenHeight(ctx context.Context, node *endpoint, minHeight uint64) bool {
 	status, err := c.fetchStatus(ctx, node)
-	if err != nil || !status.IsReady || status.Finalized.Height < minHeight {
+	if err != nil || !status.IsReady || status.IsIsolated || status.Finalized.Height < minHeight {
 		return false
 	}
-	if c.config.Genesis == nil {
+	if c.config.Genesis == nil || minHeight == 0 {
 		return c.checkGenesisHash(status.GenesisHash) == nil
 	}
 	header, err := c.fetchFinalHeader(ctx, &attempt{endpoint: node, isProbe: true}, status.Finalized.Height)

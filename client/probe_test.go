@@ -15,13 +15,19 @@ import (
 )
 
 // startStalledNode reports an overdue block after height, proves nothing, and holds every submission.
-func startStalledNode(t *testing.T, height, peerHeight uint64) (server *httptest.Server, submissionCount *atomic.Int32) {
+func startStalledNode(t *testing.T, height, peerHeight uint64) (*httptest.Server, *atomic.Int32) {
+	return startHoldingNode(t, func(status *client.Status) {
+		status.Finalized = client.FinalizedBlock{Height: height, BlockTime: time.Now().Add(-time.Minute)}
+		status.PeerHeight = peerHeight
+	})
+}
+
+func startHoldingNode(t *testing.T, editStatus func(*client.Status)) (server *httptest.Server, submissionCount *atomic.Int32) {
 	submissionCount = new(atomic.Int32)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
-		finalized := client.FinalizedBlock{Height: height, BlockTime: time.Now().Add(-time.Minute)}
-		status := client.Status{Finalized: finalized, IsReady: true, Time: time.Now()}
-		status.PeerHeight = peerHeight
+		status := client.Status{IsReady: true, Time: time.Now()}
+		editStatus(&status)
 		testnet.Must(0, json.NewEncoder(w).Encode(status))
 	})
 	mux.HandleFunc("/v1/transactions", func(_ http.ResponseWriter, r *http.Request) {
@@ -46,6 +52,24 @@ func TestClientLeavesACutOffNodeForOneThatProvesALaterBlock(t *testing.T) {
 	results := testnet.Must(c.SubmitAndWait(apitest.NewContext(t, apitest.Timeout), network.SignTransfer(0, 1, "a", 1, 0)))
 	apitest.AssertResults(t, results, "settled")
 	apitest.AssertEqual(t, "submissions to the other cut-off node", secondSubmissionCount.Load(), 0)
+}
+
+// No block is overdue at the first two nodes, and the third has no later one.
+func TestClientLeavesAnIsolatedNodeForOneThatIsNot(t *testing.T) {
+	network, healthy := startNetwork(t)
+	network.StartFinalizing()
+	isolate := func(status *client.Status) {
+		status.Finalized = client.FinalizedBlock{Height: 1 << 30, BlockTime: time.Now()}
+		status.GenesisHash, status.IsWideArea, status.IsIsolated = network.Genesis.Hash(), true, true
+	}
+	first, _ := startHoldingNode(t, isolate)
+	second, secondSubmissionCount := startHoldingNode(t, isolate)
+	c := network.NewClient(client.Config{
+		URLs: []string{first.URL, second.URL, healthy.URL}, AttemptTimeout: time.Hour, Transport: first.Client().Transport,
+	})
+	ctx := apitest.NewContext(t, apitest.Timeout)
+	apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(ctx, network.SignTransfer(0, 1, "a", 1, 0))), "settled")
+	apitest.AssertEqual(t, "submissions to the other isolated node", secondSubmissionCount.Load(), 0)
 }
 
 func TestClientStaysWithABusyNodeThatIsOneBlockBehind(t *testing.T) {

@@ -18,7 +18,11 @@ type report struct {
 }
 
 // GetStatus implements api.Node.
-func (n *node) GetStatus() apitypes.ReplicaStatus { return n.report.Load().status }
+func (n *node) GetStatus() apitypes.ReplicaStatus {
+	status := n.report.Load().status
+	status.IsIsolated = status.IsWideArea && n.replica.Pool.IsIsolated() // Clients cannot wait for the next report.
+	return status
+}
 
 // GetForkReport implements api.Node.
 func (n *node) GetForkReport() *types.ForkReport { return n.report.Load().fork }
@@ -37,6 +41,7 @@ func (n *node) publishReport() {
 		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
 		MemberWithoutKeeper:     r.Pool.FindMemberWithoutKeeper(),
 		ArePeersMissingBodies:   r.Syncer.ArePeersMissingBodies(),
+		IsWideArea:              r.Peers.IsWideArea(),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,
 		ClockOffsetSeconds:      r.Peers.EstimateWorstClockOffset().Seconds(),

@@ -72,6 +72,7 @@ type forwarding struct {
 	// prefersSelf makes this node the disseminator of its next message, if it is usable.
 	prefersSelf              bool
 	sendTimer, deliveryTimer *loop.Trigger
+	isolationMonitor         *isolationMonitor
 }
 
 // HandleTurn times the next message for the new seal.
@@ -91,6 +92,7 @@ func (p *Pool) scheduleForwarding() {
 	if len(p.unchecked) == 0 || p.turn.Schedule == nil {
 		return
 	}
+	p.isolationMonitor.start()
 	margin, disseminator := p.tuning.ForwardMargin, p.selectDisseminator()
 	pathDelay := p.peers.EstimateLatency(disseminator)
 	if disseminator != p.turn.Leader {
