@@ -209,12 +209,17 @@ func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 	}
 	p.entries = slices.DeleteFunc(p.entries, func(pending *entry) bool {
 		isFinal := pending.unresolvedCount == 0 || pending.exceedsIDRetention || hasGap ||
-			pending.transaction.Expiry.Before(blockTime)
+			pending.transaction.Expiry.Before(blockTime) || p.hasOutdatedFormat(pending)
 		if isFinal {
 			p.release(pending)
 		}
 		return isFinal
 	})
+}
+
+// hasOutdatedFormat reports whether pending was signed for a protocol version that has ended.
+func (p *Pool) hasOutdatedFormat(pending *entry) bool {
+	return !pending.transaction.HasItemKinds && !pending.transaction.IsOperation && p.tip.Rules().HasItemKinds
 }
 
 func (p *Pool) release(released *entry) {

@@ -94,3 +94,18 @@ func TestFounderWithABackupOfAnEarlierVersionDoesNotFinalizeAlone(t *testing.T) 
 		})
 	}
 }
+
+// No later block can take it, so it must not count toward the node's quota until it expires.
+func TestUpgradeDropsAPendingTransferOfTheEarlierFormat(t *testing.T) {
+	s := startVersion4Script(t, Config{})
+	s.InstallNewestVersion()
+	s.WaitWithin(stepTimeout, "last proposal of version 4", func() bool { return s.getLatestProposal().Header.EndsEra })
+	pool := s.Hosts[0].Replica().Pool
+	if !s.Hosts[0].addTransaction(parseRequest(s.signRandomTransfers(1, false))) {
+		t.Fatal("the pool has refused the transfer")
+	}
+	s.waitForUpgrade()
+	if s.WaitForBlocks(1, s.Hosts...); pool.Len() > 0 || s.Counters["entry_transfer"] > 0 {
+		t.Errorf("%d transactions are pending and %d settled, expected none", pool.Len(), s.Counters["entry_transfer"])
+	}
+}
