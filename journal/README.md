@@ -25,6 +25,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Exactly-once IDs](exactly-once-ids.md)
 - [Which excuses of the checks are right](excuses-of-the-simulator.md)
 - [The explorer, and what the runbook drills found](explorer.md)
+- [The reproductions of the recovery bugs under version 5](fencing-reproductions.md)
 - [Verifying incarnations](fencing-verification.md)
 - [Finding a fork](fork-detection.md)
 - [What a successor takes from the discarded blocks](fork-recovery.md)
@@ -59,6 +60,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Permits and recovery](permits-and-recovery.md)
 - [Protocol versions](protocol-versions.md)
 - [The head count lost finalized blocks](recovery-head-count.md)
+- [The limit on registrations](registration-rate.md)
 - [Relay searches multiplied the work of a common restart](relay-searches-during-slow-dials.md)
 - [A quorum that is connected through a third site](relays.md)
 - [The replica's effect boundary](replica-structure.md)

@@ -47,7 +47,7 @@ Each reboot ends an era, and a checkpoint refused every receipt of an earlier er
 
 The short fix accepts any header with the checkpoint's turnover under its validators. It breaks claim 4: a quorum could sign a block at a height at which other keys voted,
 and no two of its votes would conflict. A checkpoint therefore names the header after which its set began, and the verifier starts there. That costs one further step
-in `/v1/steps`, and one header in the file. A node's own checkpoint file does not have it yet.
+in `/v1/steps`, and one header in the file. A node's own checkpoint file takes that header from the file that it replaces, so it needs no old block.
 
 ## What remains of version 4
 
@@ -64,4 +64,7 @@ One run each of `640/power-cut-with-absent.toml` and its persistent form, on 32 
 The cut of the 200 largest stayed within it in both. The load generator itself lagged by up to 7.9 s, so these deadlines decide nothing, and neither gap was traced.
 
 The second run also showed that four validators with intact disks were `active` 52 blocks behind. A registered process stops waiting for a quorum after one slot, as after a pause, and on crowded cores
-it probably had no peer by then. Its reads are `behind` by the age of its block, so no answer was wrong. It is a known issue.
+it probably had no peer by then. Its reads are `behind` by the age of its block, so no answer was wrong.
+
+That exemption is gone, and every start needs the heights of a quorum. It had added no liveness, since each row of the liveness table needs a connected quorum anyway. No test depended on it.
+The alternative, to return to `recovering` on a proof of later blocks, would have left the same wrong state on a node without peers.

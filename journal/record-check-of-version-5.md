@@ -24,7 +24,7 @@ required waits, or apparently the limit on registrations. The checker was change
 | An undated pacs.008 of version 4 was paid again with a new `UETR`. | Fixed in 45c3e040 |
 | The same with a later date, keeping only its `TxId`; found by reading | A known issue |
 | One reboot invalidated saved receipts against newer checkpoints. | Fixed in df8787e9 |
-| After 32 registrations, no standby takes over for up to an hour. | A documented limit |
+| After 32 registrations, no standby takes over for up to an hour. | [At most 16 blocks](registration-rate.md) |
 
 The first three arose where a redesign meets a procedure or data that it did not change: key replacement, the previous release, and saved receipts.
 
