@@ -64,6 +64,7 @@ On four validators that were upgraded one by one, the 5a69bec9 command paid tabl
 | --- | --- | --- | --- |
 | `csv-then-pacs008-paid-twice`, `TestRowIsNotPaidAgainFromItsPacs008` | Refused | **Both are paid**, and the script exits with 1 | An interbank `EndToEndId` is not unique, so next month's rent must be able to reuse it. A lookup of it would be a guess that no ledger enforces. |
 | Exports that change every reference, or the `UETR`, the `TxId` and the date: `TestNewExportWithOtherReferences…`, `TestNewExportThatKeepsTheInstructionID…` | Refused | A new payment | They equal a daily standing order. |
+| `TestNewExportWithAnotherFormOfAnAccountPaysNothingAgain`: a new `UETR`, and a creditor account that is omitted, padded with zeros, or changed from a number to an IBAN | Refused | A new payment | Both digests cover the account, and only case and spaces are normalized. Without the account, a hub that numbers its `TxId`s from 1 each day would have equal amounts to other customers rejected. The payee's ledger account would make the identity depend on the directory. |
 | `TestRepaySkipsATransferThatWasRepeatedUnderANewID`, and the other comparisons of `genesis repay` by payee and amount | `paid_under_other_id` | Repaid | A new ID is a new payment. The search also refused the next rent. Secondary IDs cover exports, also concurrent ones. |
 | `padded-id-paid-twice`, `known-k7-mixed-normalization`, `known-k8-id-rewritten-as-date`, `cut-off-node-skips-alias-check` | The first form settled | Their set-up fails, with exit code 2 | They pass `--text-ids`, or need an unstable ID to settle. `TestUnstableIDIsLookedUpButNeverSigned`, `TestNoReleasedFileIsPaidAgain` and `TestLookupThatPrecedesTheUpgradePaysNothing` replace them. |
 | `TestFileSavedBySpreadsheetPaysNothingAgain` | Row `123` was refused after `transfer --id 000123` | Paid, on a network that began in version 5 | No table can have signed `000123`. |
