@@ -101,6 +101,8 @@ type Rules struct {
 	MaxBlockBytes uint64
 	// HasGrowingWindows lets a busy disseminator have more unordered batches, which earlier releases refuse.
 	HasGrowingWindows bool
+	// HasSparseMesh is set if a node connects only to the peers that it needs, and broadcast trees follow a sparse graph.
+	HasSparseMesh bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -287,6 +289,7 @@ func buildProtocolRules() []Rules {
 	version5.ArchiveAttestationLifetime = day
 	version5.OperationKinds = append([]OperationKind{OperationAttestArchive}, version5.OperationKinds...)
 	version5.HasIncarnations = true
+	version5.HasSparseMesh = true
 	version5.IncarnationRequestBlocks = 32
 	version5.IncarnationBurst = 32
 	version5.IncarnationIntervalBlocks = 1800

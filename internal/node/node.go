@@ -138,7 +138,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 		FS: n.options.FS, Directory: n.home.DataDirectory(), Digest: digest, Logger: n.options.Logger,
 		Checkpoint: n.options.Checkpoint, GenesisFiles: os.DirFS(n.home.Directory), HaltMarkerPaths: listHaltMarkerPaths(n.home),
 		BlockGroupSize: n.options.BlockGroupSize, OnTurn: n.handleTurn, OnRole: n.publishReport, Yield: n.paceSnapshot,
-		CountThreadsPerCore: process.CountThreadsPerCore,
+		CountThreadsPerCore: process.CountThreadsPerCore, OnDemand: n.updateDialPlan,
 	}
 	if n.home.ValidatorKey != nil {
 		config.ValidatorKey = n.home.ValidatorKey

@@ -34,7 +34,7 @@ func (n *node) publishReport() {
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: n.describeWait(&consensus),
 		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
-		ConnectedStakeRatio:     float64(n.sumConnectedStake(registry.Set)) / float64(consensus.TotalStake),
+		ConnectedStakeRatio:     float64(r.Peers.EstimateVotingStake(r.Peers.ListAnswering())) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		Fencing:                 n.describeFencing(registry, &consensus),
@@ -117,16 +117,6 @@ func (n *node) monitorDiskUsage() {
 		case <-n.loop.ctx.Done():
 		}
 	}
-}
-
-// sumConnectedStake covers all validators, whether or not they may vote yet.
-func (n *node) sumConnectedStake(set *types.ValidatorSet) (stake uint64) {
-	for _, validator := range set.Validators() {
-		if n.replica.Peers.IsAnswering(validator.Index) {
-			stake += validator.Stake
-		}
-	}
-	return stake
 }
 
 // listMissingValidators returns, by descending stake, the validators that recovery or finality waits for.

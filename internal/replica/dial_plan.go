@@ -1,7 +1,9 @@
 package replica
 
 import (
-	"marlowe.example/marrow/internal/replica/peers"
+	"slices"
+	"time"
+
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -10,21 +12,72 @@ import (
 // must reach one of them before an operator confirms it, and background dials are late if many addresses fail.
 const oldestNodeCount = 4
 
-// BuildDialPlan is that of consensus, except that no dial is deferred while stray votes are overdue:
-// any other node can hold the vote that conflicts with one of them (rule 17).
+// BuildDialPlan renews the standing requests for connections, and returns all requests. The driver calls it
+// after each view change and Config.OnDemand, and at least twice per slot.
 func (r *Replica) BuildDialPlan() wire.DialPlan {
-	plan := r.Consensus.BuildDialPlan()
-	if r.Enforcer.HasOverdueVotes() {
-		plan.Deferred = nil
-	}
+	demand := r.Peers.Demand
+	plan := wire.DialPlan{Urgent: r.Consensus.RequestLeaders(), Silent: r.Peers.ListSilent()}
 	nodes, _ := r.Trust.ListNodes()
 	for _, node := range nodes[:min(len(nodes), oldestNodeCount)] {
-		if node.ID < types.FirstObserverID && !plan.Deferred.Has(node.ID) {
+		if node.ID < types.FirstObserverID {
 			plan.Urgent.Add(node.ID)
+			demand.Request(node.ID)
 		}
 	}
-	plan.Silent = r.Peers.ListSilent()
+	if demand.IsSparse() {
+		r.requestConnections()
+	}
+	if plan.IsSparse = !demand.NeedsAll(); plan.IsSparse {
+		plan.Needed = demand.ListRequested()
+	}
 	// The missing peers may have transport keys that only later blocks list.
-	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.Role() == peers.RoleSyncing || !r.Peers.IsQuorumResponsive())
+	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.IsSyncing() || !r.Peers.IsQuorumResponsive())
 	return plan
+}
+
+func (r *Replica) requestConnections() {
+	demand, registry := r.Peers.Demand, r.Chain.Registry()
+	self, isListed := r.Peers.Self()
+	// The own tip's validators may no longer exist. And any node can hold the vote that conflicts with an overdue one (rule 17).
+	if !isListed || r.isBehindCheckpoint() || r.Enforcer.HasOverdueVotes() {
+		demand.RequestAll()
+	}
+	for _, node := range registry.Nodes() {
+		if node.ID == self || demand.Graph().AreNeighbors(self, node.ID) {
+			demand.Request(node.ID)
+		}
+	}
+	demand.Request(slices.Concat(r.Peers.ListHubs(), registry.ListActingArchiveNodes(), r.Peers.ListNeededLandmarks())...)
+	demand.Request(r.Pool.ListNeededDisseminators()...)
+	if byStake, count := r.Peers.ListByStake(), r.advanceWidening(); count > len(byStake) {
+		demand.RequestAll()
+	} else {
+		demand.Request(byStake[:count]...)
+	}
+}
+
+// widening is the progress of a node that waits towards a full mesh. It then finds any block or relay that exists,
+// and its status names exactly whom the network waits for.
+type widening struct {
+	// height is that of the tip, since heightAt.
+	height   uint64
+	heightAt time.Duration
+	// credit is the time spent waiting until updatedAt, of which a busy host counts only a part.
+	credit, updatedAt time.Duration
+}
+
+// advanceWidening returns how many of the largest validators the node needs because it waits.
+func (r *Replica) advanceWidening() int {
+	state, values, now := &r.widening, r.Context.Tuning(), r.Context.Elapsed()
+	if height := r.Chain.Registry().Height; height != state.height {
+		state.height, state.heightAt = height, now
+	}
+	isCatchUpLate := now >= values.Fencing.ClaimTimeout && r.Peers.IsSyncing()
+	if isCatchUpLate || now-state.heightAt >= values.Topology.WideningDelay {
+		state.credit += (now - state.updatedAt) / (1 + r.Context.GetLag()/values.Peers.LagPerThread)
+	} else {
+		state.credit = 0
+	}
+	state.updatedAt = now
+	return int(state.credit / values.Topology.WideningInterval)
 }

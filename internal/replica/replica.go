@@ -81,6 +81,8 @@ type Config struct {
 	// OnTurn and OnRole, unless nil, are called after the view or the role changes.
 	OnTurn func(schedule.Turn)
 	OnRole func()
+	// OnDemand, unless nil, is called soon after the replica has come to need a further connection.
+	OnDemand func()
 	// Yield, unless nil, is called off the loop between the writes of a snapshot.
 	Yield func()
 	// CountThreadsPerCore, unless nil, returns the number of the host's runnable threads for each core.
@@ -115,6 +117,7 @@ type Replica struct {
 	frontier     *frontier.Fetcher
 	disseminator *mempool.Disseminator
 	closers      []func() error
+	widening     widening
 	// nextActivationHeight and nextSignalHeight pace the node's own operations.
 	nextActivationHeight, nextSignalHeight uint64
 }
@@ -287,6 +290,9 @@ func (r *Replica) handleChainChange() {
 
 // Start begins recovery. The driver calls it before any other event.
 func (r *Replica) Start() {
+	if r.config.OnDemand != nil {
+		r.Peers.Demand.OnGrowth = loop.NewTrigger(r.Context, r.config.OnDemand).RunSoon
+	}
 	r.Context.MonitorLag(r.config.CountThreadsPerCore)
 	r.Consensus.Start(r.Forks.IsHalted())
 	if r.Forks.IsHalted() {
@@ -300,7 +306,7 @@ func (r *Replica) Start() {
 
 // handleTick is all the work that repeats once per slot.
 func (r *Replica) handleTick() {
-	r.Peers.FinishDialingIfSettled()
+	r.Peers.ExpireConnections()
 	r.Peers.UpdateLandmark()
 	r.Peers.CheckClockStep()
 	r.Consensus.HandleTick()

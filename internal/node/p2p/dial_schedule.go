@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -23,11 +22,9 @@ const (
 	initialBackoff   = 100 * time.Millisecond
 	maxEagerAttempts = 3
 
-	// Further attempts, and all dials of deferred nodes, are background dials. One starts
-	// per backgroundDialInterval, so their cost does not depend on the size of the network.
+	// Further attempts are background dials. One starts per
+	// backgroundDialInterval, so their cost does not depend on the size of the network.
 	backgroundDialInterval = 200 * time.Millisecond
-	// deferralJitterFactor times the deferral delay bounds a random addition to it after a lost connection.
-	deferralJitterFactor = 4
 	// recoveryPeriod is how long all attempts are eager after a failed address has answered,
 	// which indicates a healed partition.
 	recoveryPeriod = 3 * time.Second
@@ -56,8 +53,6 @@ type dialTarget struct {
 	hasWarned    bool
 	attemptCount int
 	nextDialAt   time.Time
-	// deferredFrom is the start of the plan's DeferralDelay.
-	deferredFrom time.Time
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
@@ -67,7 +62,7 @@ type dialTarget struct {
 	isSyncSourceNext bool
 }
 
-// dialer dials every address whose instance is not connected.
+// dialer dials every needed address whose instance is not connected.
 type dialer struct {
 	mesh                      *Mesh
 	wakeup                    chan struct{}
@@ -80,8 +75,6 @@ type dialer struct {
 	targetsByNode                   map[types.NodeID][]*dialTarget
 	plan                            wire.DialPlan
 	recoveryUntil, nextBackgroundAt time.Time
-	// prefersDeferred alternates, so that neither kind of background dial starves the other.
-	prefersDeferred bool
 }
 
 func newDialer(m *Mesh) *dialer {
@@ -103,7 +96,7 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 		for _, address := range addresses {
 			target := existing[endpoint{entry.Key, address}]
 			if target == nil {
-				target = &dialTarget{endpoint: endpoint{entry.Key, address}, deferredFrom: time.Now()}
+				target = &dialTarget{endpoint: endpoint{entry.Key, address}}
 			}
 			target.peer.Node = entry.Node
 			d.targets = append(d.targets, target)
@@ -117,7 +110,7 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 	notifyChannel(d.wakeup)
 }
 
-// SetDialPlan replaces the priorities of dials. The caller must not modify plan afterwards.
+// SetDialPlan replaces the nodes that are dialed. The caller must not modify plan afterwards.
 func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	m.dialer.mutex.Lock()
 	defer m.dialer.mutex.Unlock()
@@ -135,17 +128,14 @@ func (d *dialer) handleConnectionChange(c *connection) {
 	d.updateConnectedLocked(c.peer.Node)
 	for _, target := range d.targetsByNode[c.peer.Node] {
 		if target.isConnected {
-			target.deferredFrom = time.Time{}
 			continue
-		}
-		// A restarted node dials by itself, and all its peers have lost it at the same time.
-		if c.closed.Load() {
-			target.deferredFrom = time.Now().Add(rand.N(1 + deferralJitterFactor*d.plan.DeferralDelay))
 		}
 		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
 			target.attemptCount, target.hasFailed = 0, false
 		}
-		notifyChannel(d.wakeup)
+		if d.isNeededLocked(target) {
+			notifyChannel(d.wakeup)
+		}
 	}
 }
 
@@ -168,43 +158,38 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delay, backgroundDelay := selfRecheckInterval, d.getBackgroundDelayLocked(now)
-	var oldestFailed, oldestDeferred *dialTarget
+	var oldestFailed *dialTarget
 	for _, target := range d.targets {
 		if target.isDialing || target.isConnected {
 			continue
 		}
-		isDeferred, backoff := d.plan.Deferred.Has(target.peer.Node), max(target.nextDialAt.Sub(now), 0)
-		hasEagerAttempt := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil)
-		if d.plan.Urgent.Has(target.peer.Node) || (hasEagerAttempt && !isDeferred) {
-			if backoff == 0 {
-				d.startDialLocked(target, now)
-			} else {
-				delay = min(delay, backoff)
+		if !d.isNeededLocked(target) {
+			target.attemptCount = 0
+			continue
+		}
+		backoff := max(target.nextDialAt.Sub(now), 0)
+		isEager := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil) || d.plan.Urgent.Has(target.peer.Node)
+		switch {
+		case isEager && backoff == 0:
+			d.startDialLocked(target, now)
+		case isEager:
+			delay = min(delay, backoff)
+		default:
+			if delay = min(delay, max(backoff, backgroundDelay)); backoff == 0 {
+				oldestFailed = selectOlder(oldestFailed, target)
 			}
-			continue
-		}
-		if isDeferred && d.plan.PausesDeferred {
-			continue
-		}
-		if isDeferred {
-			backoff = max(backoff, d.plan.DeferralDelay-now.Sub(target.deferredFrom))
-		}
-		delay = min(delay, max(backoff, backgroundDelay))
-		if backoff == 0 && isDeferred {
-			oldestDeferred = selectOlder(oldestDeferred, target)
-		} else if backoff == 0 {
-			oldestFailed = selectOlder(oldestFailed, target)
 		}
 	}
-	next := cmp.Or(oldestFailed, oldestDeferred)
-	if d.prefersDeferred {
-		next = cmp.Or(oldestDeferred, oldestFailed)
-	}
-	if next != nil && !now.Before(d.nextBackgroundAt) {
-		d.nextBackgroundAt, d.prefersDeferred = now.Add(backgroundDialInterval), !d.prefersDeferred
-		d.startDialLocked(next, now)
+	if oldestFailed != nil && !now.Before(d.nextBackgroundAt) {
+		d.nextBackgroundAt = now.Add(backgroundDialInterval)
+		d.startDialLocked(oldestFailed, now)
 	}
 	return delay
+}
+
+// isNeededLocked includes a node whose connection is open but may be dead, because the replica would keep using that.
+func (d *dialer) isNeededLocked(target *dialTarget) bool {
+	return d.plan.IsNeeded(target.peer.Node) || d.mesh.hasSuspectConnection(target.peer.Node)
 }
 
 // getBackgroundDelayLocked returns the delay until the first background dial after this pass.
@@ -257,7 +242,7 @@ func (d *dialer) finishDial(target *dialTarget, isRetry bool, err error) {
 	failed := err != nil && !errors.Is(err, errRedundant)
 	log := d.mesh.config.Logger.Debug
 	d.mutex.Lock()
-	if isRetry && target.hasFailed && !failed && !d.plan.Deferred.Has(target.peer.Node) {
+	if isRetry && target.hasFailed && !failed {
 		d.recoveryUntil = time.Now().Add(recoveryPeriod)
 	}
 	shouldLog := failed && !target.hasFailed

@@ -13,13 +13,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// listDeadEntries returns entries for the nodes from 2 on, and the set of those nodes.
-func listDeadEntries(count int) (entries []Entry, nodes types.Bitmap) {
+// listDeadEntries returns entries for the nodes from 2 on.
+func listDeadEntries(count int) (entries []Entry) {
 	for node := types.NodeID(2); len(entries) < count; node++ {
 		entries = append(entries, Entry{node, deriveKey(node).PublicKey(), []string{fmt.Sprint("127.0.0.1:", node)}})
-		nodes.Add(node)
 	}
-	return entries, nodes
+	return entries
 }
 
 func refuseDials(config *Config, _ *limits) {
@@ -27,46 +26,30 @@ func refuseDials(config *Config, _ *limits) {
 }
 
 func TestBackgroundDialRateDoesNotDependOnPeerCount(t *testing.T) {
-	entries, nodes := listDeadEntries(200)
-	for name, test := range map[string]struct {
-		plan       wire.DialPlan
-		eagerCount int
-	}{
-		"dead":     {eagerCount: len(entries) * maxEagerAttempts},
-		"deferred": {plan: wire.DialPlan{Deferred: nodes}},
-	} {
-		startedAt, n := time.Now(), startNode(t, 0, refuseDials)
-		n.SetDialPlan(test.plan)
-		n.SetDirectory(entries)
-		countDials := func() int { return int(n.Stats().DialCount) - test.eagerCount }
-		n.waitUntil("background dials", func() bool { return countDials() >= 3 })
-		if dialCount, limit := countDials(), 1+int(time.Since(startedAt)/backgroundDialInterval); dialCount > limit {
-			t.Errorf("%s peers got %d background dials, expected at most %d", name, dialCount, limit)
-		}
+	entries, startedAt, n := listDeadEntries(200), time.Now(), startNode(t, 0, refuseDials)
+	n.SetDirectory(entries)
+	countDials := func() int { return int(n.Stats().DialCount) - len(entries)*maxEagerAttempts }
+	n.waitUntil("background dials", func() bool { return countDials() >= 3 })
+	if dialCount, limit := countDials(), 1+int(time.Since(startedAt)/backgroundDialInterval); dialCount > limit {
+		t.Errorf("dead peers got %d background dials, expected at most %d", dialCount, limit)
 	}
 }
 
-func TestNeededNodeIsDialedBeforeOlderBackgroundDials(t *testing.T) {
-	entries, dead := listDeadEntries(1000)
-	for _, plan := range []wire.DialPlan{
-		{Deferred: dead},
-		{Deferred: dead.Union(types.NewBitmap(1)), Urgent: types.NewBitmap(1)},
-	} {
-		acceptor := startNode(t, 1)
-		acceptor.allowNodes(0)
-		var attemptCount atomic.Int32
-		dialer := startNode(t, 0, func(config *Config, _ *limits) {
-			config.dial = func(ctx context.Context, address string) (net.Conn, error) {
-				if address == acceptor.entry.Addresses[0] && attemptCount.Add(1) > maxEagerAttempts {
-					return dialTCP(ctx, address)
-				}
-				return nil, syscall.ECONNREFUSED
+func TestUrgentNodeIsDialedBeforeOlderBackgroundDials(t *testing.T) {
+	acceptor := startNode(t, 1)
+	acceptor.allowNodes(0)
+	var attemptCount atomic.Int32
+	dialer := startNode(t, 0, func(config *Config, _ *limits) {
+		config.dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if address == acceptor.entry.Addresses[0] && attemptCount.Add(1) > maxEagerAttempts+1 {
+				return dialTCP(ctx, address)
 			}
-		})
-		dialer.SetDialPlan(plan)
-		dialer.SetDirectory(append([]Entry{acceptor.entry}, entries...))
-		dialer.waitForPeers(1)
-	}
+			return nil, syscall.ECONNREFUSED
+		}
+	})
+	dialer.SetDialPlan(wire.DialPlan{Urgent: types.NewBitmap(1)})
+	dialer.SetDirectory(append(listDeadEntries(1000), acceptor.entry))
+	dialer.waitForPeers(1)
 }
 
 func TestInboundConnectionCausesNoDial(t *testing.T) {
@@ -97,29 +80,18 @@ func TestForgedHelloOnlyDelaysADial(t *testing.T) {
 	dialer.waitForPeers(1)
 }
 
-func TestDeferredNodeIsDialedOnlyAfterTheDelay(t *testing.T) {
-	const delay = 500 * time.Millisecond
-	dialer, acceptor := startNode(t, 0), startNode(t, 1)
-	acceptor.allowNodes(0)
-	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1), DeferralDelay: delay})
-	steps := []func(){func() { dialer.listNodes(acceptor) }, func() { dialer.Disconnect(acceptor.peer) }}
-	for index, step := range steps {
-		startedAt := time.Now()
-		step()
-		if dialer.waitForConnects(index + 1); time.Since(startedAt) < delay {
-			t.Errorf("connection %d opened after %v, expected at least %v", index+1, time.Since(startedAt), delay)
-		}
-	}
-}
-
-func TestPausedDialsResumeWithTheNextPlan(t *testing.T) {
-	dialer, acceptor := startNode(t, 0), startNode(t, 1)
-	acceptor.allowNodes(0)
-	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1), PausesDeferred: true})
-	dialer.listNodes(acceptor)
+func TestOnlyNeededNodesAreDialedAndAnyListedNodeIsAccepted(t *testing.T) {
+	dialer, needed, other := startNode(t, 0), startNode(t, 1), startNode(t, 2)
+	needed.allowNodes(0)
+	dialer.SetDialPlan(wire.DialPlan{IsSparse: true})
+	dialer.listNodes(needed, other)
 	if dialer.dialer.startDueDials(time.Now()); dialer.Stats().DialCount != 0 {
-		t.Fatalf("made %d dials during the pause, expected none", dialer.Stats().DialCount)
+		t.Fatalf("made %d dials without a need, expected none", dialer.Stats().DialCount)
 	}
-	dialer.SetDialPlan(wire.DialPlan{Deferred: types.NewBitmap(1)})
-	dialer.waitForConnects(1)
+	dialer.SetDialPlan(wire.DialPlan{IsSparse: true, Needed: []types.NodeID{1}})
+	dialer.waitForPeers(1)
+	other.listNodes(dialer)
+	if dialer.waitForPeers(2); dialer.Stats().DialCount != 1 {
+		t.Fatalf("made %d dials, expected 1", dialer.Stats().DialCount)
+	}
 }

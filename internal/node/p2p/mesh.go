@@ -1,5 +1,5 @@
-// Package p2p maintains a full mesh of mutually authenticated TLS 1.3 connections
-// between the nodes of a directory, with one connection per pair of instances.
+// Package p2p maintains mutually authenticated TLS 1.3 connections to the nodes of a
+// directory that a dial plan needs, with at most one per pair of instances.
 package p2p
 
 import (
@@ -222,6 +222,12 @@ func (m *Mesh) findConnection(peer wire.Peer) *connection {
 func (m *Mesh) hasWorkingConnection(peer wire.Peer) bool {
 	c := m.findConnection(peer)
 	return c != nil && c.isWorking()
+}
+
+func (m *Mesh) hasSuspectConnection(node types.NodeID) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.ContainsFunc(m.connections[node], func(c *connection) bool { return !c.closed.Load() && !c.isWorking() })
 }
 
 func (m *Mesh) countWorkingConnections(node types.NodeID) (count int) {

@@ -32,7 +32,7 @@ func (m *maintenance) startStep(done func()) {
 	}
 	now := m.ctx.Elapsed()
 	// After a start on a busy host, recovery and the backlog come first.
-	isDeferred := now < m.ctx.Tuning().Recovery.DeferralDelay && m.ctx.IsLagging()
+	isDeferred := now < m.ctx.Tuning().Recovery.SettlingDelay && m.ctx.IsLagging()
 	if m.scrubHeight == 0 && now >= m.nextScrubTime && !isDeferred {
 		m.scrubHeight, m.nextScrubTime = m.getTipHeight(), now+minScrubInterval
 	}

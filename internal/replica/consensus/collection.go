@@ -34,6 +34,7 @@ func (c *collection) listCollectors(proposal *protocol.Proposal) (collectors []w
 	if len(proposal.Collectors) == 0 {
 		return nil
 	}
+	c.Peers.Demand.Request(proposal.Collectors...)
 	for _, node := range append([]types.NodeID{proposal.Leader}, proposal.Collectors...) {
 		peer, isReachable := c.Peers.FindReachable(node)
 		if c.Peers.IsSelf(node) {

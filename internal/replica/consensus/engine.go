@@ -136,8 +136,6 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	storage       *storage
-
-	widening widening
 }
 
 // New returns an engine that continues from what the signer had stored.
@@ -338,8 +336,7 @@ func (e *Engine) recordTip() {
 	if isListed {
 		e.Peers.SetSelf(node.ID)
 	}
-	e.Peers.SetFinalized(e.status.GetHeight(), registry.Set)
-	e.Peers.SetRules(e.Chain.Finality().Header.Rules())
+	e.Peers.SetTip(&e.Chain.Finality().Header, registry)
 	e.advanceVersion4Tip()
 	e.incarnation.handleTip()
 	e.pacemaker.RecordFinality(e.ctx.Elapsed())

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/peers"
@@ -19,8 +18,11 @@ func (e *Engine) fillFencingReport(report *Report) {
 	if state.StoreErr != nil {
 		report.Fencing.StoreError = state.StoreErr.Error()
 	}
-	e.incarnation.getCensus().FillReport(&report.Fencing, e.Peers.ListByStake())
-	isStalled := e.pacemaker.IsStalled(e.ctx.Elapsed())
+	observed, isStalled := e.Peers.ListObserved(), e.pacemaker.IsStalled(e.ctx.Elapsed())
+	e.incarnation.estimateCensus().FillReport(&report.Fencing, observed)
+	if !isStalled && len(observed) < len(e.Peers.ListByStake()) {
+		report.Fencing.Wait = nil // An estimate alone shows no wait.
+	}
 	switch {
 	case report.Role == peers.RoleHalted:
 		report.WaitingReason, report.Fencing.Wait = haltedReason, nil
@@ -57,11 +59,16 @@ func (e *Engine) findStanding() fencing.Standing {
 // describeCatchUp returns why the process has RoleSyncing, and the validators that it waits for.
 func (e *Engine) describeCatchUp() (reason string, missing []types.NodeID) {
 	set, height := e.tip.Set, e.status.GetHeight()
-	missing = slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), func(node types.NodeID) bool {
-		_, isReachable := e.Peers.FindInstance(node)
-		return isReachable || e.Peers.IsSelf(node)
-	})
-	switch stake := set.TotalStake() - set.SumStake(types.NewBitmap(missing...)); {
+	missing = []types.NodeID{}
+	var reached types.Bitmap
+	for _, node := range e.Peers.ListObserved() {
+		if _, isReachable := e.Peers.FindInstance(node); isReachable || e.Peers.IsSelf(node) {
+			reached.Add(node)
+		} else {
+			missing = append(missing, node)
+		}
+	}
+	switch stake := e.Peers.EstimateStake(reached); {
 	case e.storage.getStoredHeight() > 0:
 		return e.describeStoredHeight(), missing
 	case e.getProvenHeight() > 0:

@@ -245,23 +245,26 @@ func (i *incarnation) isPairedQuorum() bool {
 
 // readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.
 func (i *incarnation) readClaims() (isQuorumReached bool, maxHeight uint64) {
-	var stake uint64
+	var stated types.Bitmap
 	var unreachable []types.NodeID
 	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
 	for _, validator := range set.Validators() {
 		switch instance, isReachable := i.Peers.FindInstance(validator.Index); {
 		case isReachable && instance.HasStated && instance.Height <= height, !isReachable && i.Peers.IsSelf(validator.Index),
 			isReachable && !instance.HasStated && i.Peers.IsSelf(validator.Index):
-			stake += validator.Stake
-		case !isReachable && i.Peers.ListHubs().Has(validator.Index):
+			stated.Add(validator.Index)
+		case !isReachable && i.Peers.IsObserved(validator.Index):
 			unreachable = append(unreachable, validator.Index)
 		}
 	}
-	if len(unreachable) > 0 && !set.IsQuorum(stake) && now >= max(i.searchAt, i.ctx.Slot) {
+	// An estimate needs only a majority, so that its error rarely delays a process whose quorum is connected.
+	stake, estimate := set.SumStake(stated), i.Peers.EstimateStake(stated)
+	isQuorumReached = set.IsQuorum(stake) || (estimate > stake && estimate > set.TotalStake()/2)
+	if len(unreachable) > 0 && !isQuorumReached && now >= max(i.searchAt, i.ctx.Slot) {
 		i.searchAt = now + i.ctx.Tuning().Fencing.SubscriptionInterval
 		i.Peers.SearchRoutes(unreachable)
 	}
-	return set.IsQuorum(stake), i.Peers.FindMaxHeight()
+	return isQuorumReached, i.Peers.FindMaxHeight()
 }
 
 // compareInstances applies rule 14 to the connected instances of the own key, and reports whether another signs.
@@ -357,6 +360,14 @@ func (i *incarnation) isOmitted() bool {
 	return !i.IsRegistered() && (isOverdue || i.tip.Height < i.requestHeight)
 }
 
+// estimateCensus extends a recent census to the validators that the process does not observe.
+func (i *incarnation) estimateCensus() *fencing.Census {
+	if !i.Peers.Demand.IsSparse() {
+		return i.getCensus()
+	}
+	return i.getCensus().Extrapolate(i.Peers)
+}
+
 // getCensus returns a recent census of the validators.
 func (i *incarnation) getCensus() *fencing.Census {
 	if i.census == nil || i.ctx.Elapsed() >= i.censusExpiresAt {
@@ -376,9 +387,5 @@ func (i *incarnation) takeCensus() *fencing.Census {
 
 // mayLackPermit reports whether a correct leader may be waiting for validators that complete a permit.
 func (i *incarnation) mayLackPermit() bool {
-	if !i.isFenced() {
-		return false
-	}
-	census := i.getCensus()
-	return census.HasCandidates() && !census.CanComplete(types.PermitMajority)
+	return i.isFenced() && i.getCensus().HasCandidates() && !i.estimateCensus().CanComplete(types.PermitMajority)
 }

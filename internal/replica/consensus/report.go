@@ -74,7 +74,7 @@ func (e *Engine) describeStall() string {
 		return fmt.Sprintf("block %d is final, but the node has height %d; it waits for a peer that has the block", provenHeight, e.status.GetHeight())
 	}
 	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
-	if liveStake := set.SumStake(live); !set.IsQuorum(liveStake) {
+	if liveStake := e.Peers.EstimateStake(e.Peers.ListVoting()); !set.IsQuorum(liveStake) {
 		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
 		return fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(liveStake, set), missing[:min(len(missing), maxNamedValidators)])

@@ -69,6 +69,7 @@ func (k *Keeper) Collect(member string, ids []types.IDDigest, done func(Result))
 			c.sources = append(c.sources, &source{node: node, scope: ledger.ScopeAllMembers})
 		}
 	}
+	k.requestMemberNodes(memberNodes)
 	c.askSources()
 }
 
@@ -150,6 +151,7 @@ func (c *collection) attestLocally(asked *source, sent *request) {
 
 func (c *collection) fetchAttestation(asked *source, sent *request) {
 	c.usesPeersUntil = c.ctx.Elapsed() + recentRequestSlots*c.ctx.Slot
+	c.Peers.Demand.Request(asked.node)
 	node, _ := c.Chain.Registry().FindActingNode(asked.node)
 	asked.task = resolver.Fetch(c.Resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindAttestationRequest, Message: sent,

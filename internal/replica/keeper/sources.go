@@ -20,14 +20,28 @@ type sourceHistory struct {
 	suspendedUntil map[types.NodeID]time.Duration
 	// usesPeersUntil is recentRequestSlots after the last request to a peer.
 	usesPeersUntil time.Duration
+	// recentUntil is recentRequestSlots after the last collection for each node's member.
+	recentUntil map[types.NodeID]time.Duration
 }
 
 func newSourceHistory() sourceHistory {
-	return sourceHistory{suspendedUntil: map[types.NodeID]time.Duration{}}
+	return sourceHistory{suspendedUntil: map[types.NodeID]time.Duration{}, recentUntil: map[types.NodeID]time.Duration{}}
 }
 
 func (k *Keeper) suspendSource(node types.NodeID) {
 	k.suspendedUntil[node] = k.ctx.Elapsed() + suspensionSlots*k.ctx.Slot
+}
+
+// requestMemberNodes connects to the nodes of a member that uses this node repeatedly. For a single
+// bundle, a handshake would cost more than the archive nodes' attestations.
+func (k *Keeper) requestMemberNodes(nodes []types.NodeID) {
+	now := k.ctx.Elapsed()
+	for _, node := range nodes {
+		if now < k.recentUntil[node] {
+			k.Peers.Demand.Request(node)
+		}
+		k.recentUntil[node] = now + recentRequestSlots*k.ctx.Slot
+	}
 }
 
 // isUsable reports whether node is expected to attest in time.

@@ -56,6 +56,7 @@ func (d *Disseminator) listWitnesses(batch *broadcast.Batch) []types.NodeID {
 // handleBatch takes each batch that enters the pool, the own ones included.
 func (d *Disseminator) handleBatch(batch *broadcast.Batch) {
 	if slices.ContainsFunc(d.listWitnesses(batch), d.peers.IsSelf) {
+		d.peers.Demand.Request(batch.Sender)
 		d.peers.SendTo(batch.Sender, wire.KindBatchConfirmation, codec.Encode(&batch.Key))
 	}
 }

@@ -44,6 +44,28 @@ func (p *Pool) countPreferred() int {
 	return min(1+blockBytes/p.tuning.BytesPerDisseminator, schedule.MaxDisseminators/2)
 }
 
+// ListNeededDisseminators returns those that the node may choose, with two spare ones. Shortly before a term ends it
+// adds those of the next, at a height that depends on the node, so that their handshakes are spread.
+func (p *Pool) ListNeededDisseminators() (needed []types.NodeID) {
+	const spareCount, minLeadBlocks, spreadBlocks = 2, 4, 8
+	if p.turn.Schedule == nil {
+		return nil
+	}
+	self, _ := p.peers.Self()
+	for _, height := range []uint64{p.tip.Height, p.tip.Height + minLeadBlocks + uint64(self)%spreadBlocks} {
+		remainingCount := p.countCandidates() + spareCount
+		for _, node := range p.batches.ListDisseminatorsAt(height) {
+			if needed = append(needed, node); p.peers.GetHealth(node) <= peers.Slow && !p.peers.IsSuspended(node, peers.DutyDisseminate) {
+				remainingCount--
+			}
+			if remainingCount == 0 {
+				break
+			}
+		}
+	}
+	return needed
+}
+
 // probeNextTerm finds the near and the failed disseminators before they are needed.
 func (p *Pool) probeNextTerm() {
 	const spreadBlocks = 4
@@ -68,7 +90,8 @@ func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 }
 
 // listUsableDisseminators returns those with the best health, in the order of preference.
-// One that has failed ranks last. One that the leader distrusts, or that exceeds its window, counts as slow.
+// One that has failed ranks last. One that is not connected yet, that the leader
+// distrusts, or that exceeds its window, counts as slow.
 func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
 	distrusted := p.batches.ListDistrusted()
@@ -79,7 +102,8 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 		}
 		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
-		} else if distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > p.batches.GetMaxWindowBytes(node)*3/2 {
+		} else if !p.peers.IsObserved(node) ||
+			distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > p.batches.GetMaxWindowBytes(node)*3/2 {
 			health = max(health, peers.Slow)
 		}
 		byHealth[health] = append(byHealth[health], node)

@@ -75,19 +75,6 @@ func (t *Table) closeInstance(silent *instance) {
 	t.ctx.Disconnect(silent.peer)
 }
 
-// IsQuorumResponsive reports whether the process and the connected validators that are not silent are a quorum.
-func (t *Table) IsQuorumResponsive() bool {
-	var stake uint64
-	for _, node := range t.byStake {
-		if t.IsSelf(node) || (t.isConnected(node) && !t.IsSilent(node)) {
-			if stake += t.getStake(node); t.set.IsQuorum(stake) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // ProbeOwnInstances probes each other instance of the own key once per probe timeout, and disconnects the silent ones.
 // It returns an upper bound on the time since each remaining instance last stated its role.
 func (t *Table) ProbeOwnInstances() (maxRoleAge time.Duration) {

@@ -28,8 +28,16 @@ const (
 func (h Health) String() string { return [...]string{"healthy", "slow", "behind", "down"}[h] }
 
 // GetHealth returns the verdict on the preferred instance of node, by the better of the direct
-// and the relayed path.
+// and the relayed path. A validator that is not observed is Healthy if recent blocks have its vote.
 func (t *Table) GetHealth(node types.NodeID) Health {
+	health := t.getObservedHealth(node)
+	if health == Down && !t.IsObserved(node) && !t.silentVoters.Has(node) && t.getStake(node) > 0 {
+		return Healthy
+	}
+	return health
+}
+
+func (t *Table) getObservedHealth(node types.NodeID) Health {
 	if t.IsSelf(node) {
 		return t.assessInstance(&instance{role: t.role})
 	}
@@ -135,14 +143,14 @@ func (t *Table) HasHaltedPeer() bool {
 
 // IsQuorumVoting reports whether the validators that are not Down form a quorum.
 func (t *Table) IsQuorumVoting() bool {
-	return t.set != nil && t.set.IsQuorum(t.set.SumStake(t.ListValidators(Behind)))
+	return t.set != nil && t.set.IsQuorum(t.EstimateStake(t.ListVoting()))
 }
 
 // HasMoreVotingThanHaltedStake compares the other validators that are not Down with those that claim a halt.
 func (t *Table) HasMoreVotingThanHaltedStake() bool {
-	voting := slices.DeleteFunc(slices.Collect(t.ListValidators(Behind).All()), t.IsSelf)
+	voting := slices.DeleteFunc(slices.Collect(t.ListVoting().All()), t.IsSelf)
 	halted := t.listConnectedValidators(func(other *instance) bool { return other.role == RoleHalted })
-	return t.set != nil && t.set.SumStake(types.NewBitmap(voting...)) > t.set.SumStake(types.NewBitmap(halted...))
+	return t.set != nil && t.EstimateStake(types.NewBitmap(voting...)) > t.EstimateStake(types.NewBitmap(halted...))
 }
 
 // GetHaltedHeight returns the greatest height that a connected instance claims together with a halt, or 0.

@@ -35,6 +35,21 @@ func (t *Table) selectLandmark() {
 	t.landmark = Landmark(slices.IndexFunc(t.landmarks, t.IsSameSite) + 1)
 }
 
+// ListNeededLandmarks returns the shared list up to its first near validator, or to its fourth that is not observed.
+func (t *Table) ListNeededLandmarks() []types.NodeID {
+	const maxUnobservedCount = 4
+	unobservedCount := 0
+	for index, node := range t.landmarks {
+		if !t.IsObserved(node) {
+			unobservedCount++
+		}
+		if t.IsSameSite(node) || unobservedCount == maxUnobservedCount {
+			return t.landmarks[:index+1]
+		}
+	}
+	return t.landmarks
+}
+
 // UpdateLandmark sets the own landmark, and probes those that could replace it:
 // a few without a sample, and a random one, whose samples may all have included queueing,
 // or whose route may have changed.

@@ -14,7 +14,7 @@ type presence struct {
 	height uint64
 	// isSlow is the sender's own diagnosis.
 	isSlow bool
-	// isDialing says that the sender may lack connections to validators that are no hubs.
+	// isDialing says that the sender may lack connections. Only a node of protocol version 4 sets it.
 	isDialing bool
 	landmark  Landmark
 	// lastSkippedView is the last view in which the sender cannot approve, under protocol version 4.
@@ -44,7 +44,7 @@ func (p *presence) Code(c *codec.Coder) {
 func (t *Table) encodePresence(probe, echo uint64) []byte {
 	return codec.Encode(&presence{
 		role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.landmark, lastSkippedView: t.lastSkippedView,
-		isDialing: t.isDialing, probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
+		probe: probe, echo: echo, clockNanos: uint64(t.ctx.Now().UnixNano()),
 	})
 }
 
@@ -112,5 +112,5 @@ func (t *Table) IsActive(node types.NodeID) bool {
 // IsNetworkRecovering reports whether validators with over a third of the stake say that they recover.
 func (t *Table) IsNetworkRecovering() bool {
 	recovering := t.listConnectedValidators(func(other *instance) bool { return other.role <= RoleRecovering })
-	return t.set.ExceedsThird(t.set.SumStake(types.NewBitmap(recovering...)))
+	return t.set.ExceedsThird(t.EstimateStake(types.NewBitmap(recovering...)))
 }

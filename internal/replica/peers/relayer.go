@@ -153,7 +153,12 @@ func (r *relayer) forwardEnvelope(message *envelope, encoded []byte) {
 		next = r.table.findPreferred(message.destination.Node)
 	}
 	from, to := &r.getRemote(message.origin.Node).forwardedFrom, &r.getRemote(message.destination.Node).forwardedTo
-	if next != nil && r.tryChargeBudgets(from, to, len(encoded)) {
+	r.table.Demand.Request(message.destination.Node)
+	switch {
+	case next == nil && r.table.IsObserved(message.destination.Node), !r.tryChargeBudgets(from, to, len(encoded)):
+	case next == nil:
+		r.table.holdMessage(message.destination.Node, getEnvelopeKind(message.kind), encoded)
+	default:
 		r.ctx.Send(next.peer, getEnvelopeKind(message.kind), encoded)
 	}
 }

@@ -66,11 +66,11 @@ func (t *Table) hasAnswered(node types.NodeID, sentAt time.Duration) bool {
 	return direct != nil && direct.confirmedAt >= sentAt
 }
 
-// handleConnection counts only a validator's first connection, so that reconnecting delays no search. Nor do deferred dials.
+// handleConnection counts only a validator's first connection, so that reconnecting delays no search.
 func (r *relayer) handleConnection(node types.NodeID) {
 	if r.table.getStake(node) > 0 && !r.search.everConnected.Has(node) {
 		r.search.everConnected.Add(node)
-		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, r.ctx.Tuning().Recovery.DeferralDelay)
+		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, r.ctx.Tuning().Recovery.SettlingDelay)
 	}
 }
 
@@ -94,9 +94,7 @@ func (r *relayer) canRelayTo(node types.NodeID) bool {
 // accompanyProbe watches a direct probe of node, and repeats it through node's relays.
 func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	t, now := r.table, r.ctx.Elapsed()
-	// The dial of any other validator may have been deferred.
-	isKnown := direct != nil || r.remotes[node] != nil || r.siteRelays.isInUse(now) || t.hubs.Has(node)
-	if !isKnown || !r.canRelayTo(node) {
+	if (direct == nil && !t.Demand.IsNeeded(node)) || !r.canRelayTo(node) {
 		return
 	}
 	dueAt := now + t.getTypicalSlowRoundTrip()
@@ -127,10 +125,10 @@ func (r *relayer) checkWatchedProbes() {
 		}
 		isAnswered := direct != nil && (!direct.isProbed || direct.probedAt > probe.sentAt)
 		// The answer of a standby does not show whether relays reach its primary.
-		if t.needsRouteToPrimary(probe.node) || (!isAnswered && t.isLost(probe.node)) {
+		if t.needsRouteToPrimary(probe.node) || (!isAnswered && t.isLost(probe.node) && t.IsObserved(probe.node)) {
 			lost = append(lost, probe.node)
 		}
-		if isAnswered {
+		if isAnswered || !t.IsObserved(probe.node) {
 			continue
 		}
 		site := r.findSite(probe.node)
@@ -195,8 +193,8 @@ func (r *relayer) searchRelays(target types.NodeID) {
 	}
 }
 
-// drawCandidates prefers relays at a third site. The last one is from anywhere, because
-// validators state their own sites.
+// drawCandidates prefers relays at a third site, and hubs, which need no dial to reach a destination.
+// The last one is from anywhere, because validators state their own sites.
 func (r *relayer) drawCandidates(site Landmark, target types.NodeID) []types.NodeID {
 	t := r.table
 	candidates := t.listConnectedValidators(func(other *instance) bool {
@@ -206,9 +204,21 @@ func (r *relayer) drawCandidates(site Landmark, target types.NodeID) []types.Nod
 		landmark := t.findPreferred(node).landmark
 		return t.IsSameSite(node) || landmark == site || landmark == t.landmark || landmark == NoLandmark
 	})
-	drawn := t.drawByStake(atThirdSite, r.tuning.MaxRelays-1)
-	candidates = slices.DeleteFunc(candidates, func(node types.NodeID) bool { return slices.Contains(drawn, node) })
-	return append(drawn, t.drawByStake(candidates, r.tuning.MaxRelays-len(drawn))...)
+	var drawn []types.NodeID
+	drawUntil := func(count int, nodes []types.NodeID, allowed types.Bitmap) {
+		remaining := types.NewBitmap(nodes...).Intersect(allowed).Subtract(types.NewBitmap(drawn...))
+		drawn = append(drawn, t.drawByStake(slices.Collect(remaining.All()), count-len(drawn))...)
+	}
+	if hubs := types.NewBitmap(t.ListHubs()...); t.Demand.IsSparse() {
+		if drawUntil(r.tuning.MaxRelays-1, atThirdSite, hubs); len(atThirdSite) == 0 {
+			drawUntil(r.tuning.MaxRelays/2, candidates, hubs)
+		}
+	}
+	if len(drawn) == 0 {
+		drawUntil(r.tuning.MaxRelays-1, atThirdSite, t.set.Indexes())
+	}
+	drawUntil(r.tuning.MaxRelays, candidates, t.set.Indexes())
+	return drawn
 }
 
 func (t *Table) listConnectedValidators(isListed func(*instance) bool) (nodes []types.NodeID) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/topology"
 	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -55,6 +56,7 @@ type instance struct {
 	lastSkippedView types.View
 	// confirmedAt is when the latest answered probe was sent, and heardAt when a presence last arrived.
 	confirmedAt, heardAt time.Duration
+	addedAt              time.Duration
 	timing
 	challenge *challenge
 	delivery  Delivery
@@ -62,6 +64,9 @@ type instance struct {
 
 // Table is the set of connected instances.
 type Table struct {
+	// Demand takes the requests for connections.
+	Demand *topology.Demand
+
 	ctx             *loop.Context
 	tuning          *tuning.Peers
 	self            wire.Peer
@@ -75,7 +80,9 @@ type Table struct {
 	rules           *types.Rules
 	set             *types.ValidatorSet
 	byStake         []types.NodeID
-	hubState
+	coverage
+	// heldMessages wait for dials.
+	heldMessages map[types.NodeID][]heldMessage
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*instance
 	// preferred has the first of instances by validator index, for the loops over all validators.
@@ -97,6 +104,7 @@ func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
 		instances: map[types.NodeID][]*instance{}, rules: types.MinLiveProtocolVersion.Rules(),
+		Demand: topology.NewDemand(ctx), heldMessages: map[types.NodeID][]heldMessage{},
 	}
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
@@ -127,7 +135,6 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 	t.height = height
 	if t.set != set {
 		t.set, t.byStake = set, SortByStake(set)
-		t.selectHubs()
 	}
 }
 
@@ -159,11 +166,10 @@ func SortByStake(set *types.ValidatorSet) []types.NodeID {
 // Add records a new connection.
 func (t *Table) Add(peer wire.Peer) {
 	t.Remove(peer)
-	added := &instance{peer: peer}
+	added := &instance{peer: peer, addedAt: t.ctx.Elapsed()}
 	t.connected = append(t.connected, added)
 	t.instances[peer.Node] = append(t.instances[peer.Node], added)
 	t.SortInstances(peer.Node)
-	t.recordMeshProgress()
 	t.relayer.handleConnection(peer.Node)
 	if t.suspicion.isAnnounced {
 		t.sendSuspicion(peer) // It precedes the height, from which the peer starts to sync.
@@ -172,6 +178,7 @@ func (t *Table) Add(peer wire.Peer) {
 		t.listener.HandleConnection(peer) // The notice precedes the role, which it qualifies.
 	}
 	t.ctx.Send(peer, wire.KindPresence, t.encodePresence(0, 0))
+	t.sendHeldMessages(peer)
 }
 
 // Remove forgets a closed connection.
@@ -277,19 +284,21 @@ func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	}
 }
 
-// SendTo sends payload to the preferred instance of node, if one is reachable.
+// SendTo sends payload to the preferred instance of node, if one is reachable or is being dialed.
 func (t *Table) SendTo(node types.NodeID, kind wire.Kind, payload []byte) {
 	if t.IsSelf(node) {
 		t.Send(t.self, kind, payload)
 	} else if peer, isReachable := t.FindReachable(node); isReachable {
 		t.Send(peer, kind, payload)
+	} else {
+		t.holdMessage(node, kind, payload)
 	}
 }
 
 // ListByStake returns the validators by descending stake. It is read-only.
 func (t *Table) ListByStake() []types.NodeID { return t.byStake }
 
-// Broadcast sends payload to all other validators, by descending stake.
+// Broadcast sends payload to the other validators by descending stake. It reaches all only after Demand.RequestAll.
 func (t *Table) Broadcast(kind wire.Kind, payload []byte) {
 	for _, node := range t.byStake {
 		if !t.IsSelf(node) {

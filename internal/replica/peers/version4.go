@@ -69,3 +69,14 @@ func RankByRole(role Role, isSlow bool) int {
 	}
 	return 3
 }
+
+// ListRelays returns the healthy validators, except those that say that their mesh is incomplete.
+func (t *Table) ListRelays() types.Bitmap {
+	var dialing types.Bitmap
+	for _, other := range t.connected {
+		if other.isDialing && other.peer.Node < types.FirstObserverID {
+			dialing.Add(other.peer.Node)
+		}
+	}
+	return t.ListValidators(Healthy).Subtract(dialing)
+}

@@ -8,6 +8,7 @@ import "time"
 // Values are the tuning values of one replica. Simulations reduce them to reach the limits.
 type Values struct {
 	Peers     Peers
+	Topology  Topology
 	Views     Views
 	Fencing   Fencing
 	Recovery  Recovery
@@ -20,6 +21,7 @@ type Values struct {
 func NewDefaults(slot time.Duration) *Values {
 	return &Values{
 		Peers:     newPeers(slot),
+		Topology:  newTopology(slot),
 		Views:     newViews(slot),
 		Fencing:   newFencing(slot),
 		Recovery:  newRecovery(slot),

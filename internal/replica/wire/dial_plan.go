@@ -1,24 +1,27 @@
 package wire
 
 import (
-	"time"
+	"slices"
 
 	"marlowe.example/marrow/types"
 )
 
-// DialPlan tells the transport how soon the replica needs each connection. A node that is in
-// neither set is dialed at once, and after repeated failures at the rate of deferred ones.
+// DialPlan tells the transport which connections the replica needs. A needed node is dialed at once, and
+// after repeated failures at a low rate that all such nodes share. The zero value needs every listed node.
 type DialPlan struct {
-	// Urgent nodes are dialed at once and until they answer, even if they are also deferred.
+	// IsSparse says that only Needed, which is sorted, is to be dialed. Every listed node may still connect.
+	IsSparse bool
+	Needed   []types.NodeID
+	// Urgent nodes are needed, and are dialed at the full rate until they answer.
 	Urgent types.Bitmap
-	// Deferred nodes are dialed one after another, at a low constant rate.
-	Deferred types.Bitmap
-	// DeferralDelay precedes the first dial of a deferred node after a start or a lost connection.
-	DeferralDelay time.Duration
-	// PausesDeferred suspends the dials of deferred nodes.
-	PausesDeferred bool
 	// Silent peers are connected, and leave a probe unanswered. The transport checks whether a new connection works.
 	Silent []Peer
 	// NeedsSyncSources allows the download of finalized history from an unlisted key at a listed address.
 	NeedsSyncSources bool
+}
+
+// IsNeeded reports whether node is to be dialed.
+func (p *DialPlan) IsNeeded(node types.NodeID) bool {
+	_, isFound := slices.BinarySearch(p.Needed, node)
+	return !p.IsSparse || isFound || p.Urgent.Has(node)
 }

@@ -44,10 +44,8 @@ type Config struct {
 	PersistentKeys types.Bitmap
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
-	// MinHubCount, unless zero, and with it EagerMeshDeadline replace the tuning values, so that a
-	// small cluster defers dials too.
-	MinHubCount       int
-	EagerMeshDeadline time.Duration
+	// Degree, unless zero, replaces that of the topology and shrinks its other counts, so that a small cluster has no full mesh.
+	Degree int
 	// Latency is the mean one-way delay of a message, and JobDuration the mean time
 	// of a lane's job. Both default to 1 ms.
 	Latency, JobDuration time.Duration

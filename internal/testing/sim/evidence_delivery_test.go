@@ -41,14 +41,9 @@ func TestNodeBehindItsCheckpointDeliversWhatItHolds(t *testing.T) {
 	}
 }
 
-func TestNoDialIsDeferredWhileVotesAreOverdue(t *testing.T) {
-	s := newHubScript(t, 0)
-	s.rebootAllAndConfirm()
-	s.requireActiveWithin(4*Slot, s.Hosts)
-	holder, offender := s.Hosts[hubCount], s.Hosts[len(s.Hosts)-1].Node
-	if len(holder.Replica().BuildDialPlan().Deferred) == 0 {
-		t.Fatal("no dial is deferred after the restart")
-	}
+func TestNodeDialsAllWhileVotesAreOverdue(t *testing.T) {
+	s := newSparseScript(t)
+	holder, offender := s.findLeastConnected(), s.Hosts[0].Node
 	// No block records the vote beyond the quota.
 	s.submitVotes(holder, s.signStrayVotes(offender, futureRound, voteindex.StrayVoteQuota+1)...)
 	s.WaitWithin(4*Slot, "connections to all nodes", func() bool { return len(holder.Replica().Peers.ListConnected()) == len(s.Hosts)-1 })

@@ -26,6 +26,8 @@ var faults = []func(*scenario, *Host){
 	(*scenario).addColdHosts,
 }
 
+func (s *scenario) canAddHost() bool { return len(s.Hosts) < max(maxHostCount, len(s.config.Stakes)+3) }
+
 // scheduleRepair calls repair after a random time, and at the latest when the faults end.
 func (s *scenario) scheduleRepair(repair func()) {
 	duration := s.drawDuration(drawElement(s.random, Slot/20, Slot, 4*Slot, 4*Slot, s.faultsEndAt))
@@ -93,7 +95,7 @@ func (s *scenario) slowHost(h *Host) {
 func (s *scenario) tryAddSecondHost(h *Host) *Host {
 	// A new host has no checkpoint, and so needs a founder to sync from.
 	hasTurnover := s.turnover != nil && len(s.Signers) > len(s.config.Stakes)
-	if len(s.Hosts) >= maxHostCount || hasTurnover || h.isPaired() || !s.canAddFaulty(h.Node) {
+	if !s.canAddHost() || hasTurnover || h.isPaired() || !s.canAddFaulty(h.Node) {
 		return nil
 	}
 	second := s.AddHost(h.Node)
@@ -213,7 +215,7 @@ func (s *scenario) registerValidator(h *Host) {
 		return
 	}
 	node, deposit := len(s.bounds), 1+s.random.Uint64N(s.bounds[h.Node].high)
-	if s.mode == ModeWithin && len(s.Hosts) < maxHostCount && !s.hasRegistration && s.trySetBounds(append(slices.Clip(s.bounds), stakeRange{high: deposit})) {
+	if s.mode == ModeWithin && s.canAddHost() && !s.hasRegistration && s.trySetBounds(append(slices.Clip(s.bounds), stakeRange{high: deposit})) {
 		// A second registration could settle first and get this one's index.
 		s.hasRegistration = true
 		s.SubmitOperation(node%len(s.MemberKeys), s.NewRegistration("", deposit))

@@ -10,7 +10,7 @@ import (
 func (config *Config) drawFencing(mode Mode) {
 	random := rand.New(rand.NewPCG(config.Seed, 2))
 	persistentShare := drawElement(random, 0, 0, 0.5, 1)
-	for node := range types.NodeID(maxHostCount) {
+	for node := range types.NodeID(max(maxHostCount, len(config.Stakes))) {
 		if random.Float64() < persistentShare {
 			config.PersistentKeys.Add(node)
 		}

@@ -49,9 +49,9 @@ func (c *Cluster) buildTuning() *tuning.Values {
 	}
 	values.Peers.MessageBudget.Burst = cmp.Or(c.config.MessageBurst, values.Peers.MessageBudget.Burst)
 	values.Views.UnpacedCertificates = cmp.Or(c.config.UnpacedCertificates, values.Views.UnpacedCertificates)
-	if c.config.MinHubCount > 0 {
-		values.Recovery.MinHubCount = c.config.MinHubCount
-		values.Recovery.EagerMeshDeadline = c.config.EagerMeshDeadline
+	if topology := &values.Topology; c.config.Degree > 0 {
+		topology.Degree, topology.HubCount, topology.SpreadViewCount = c.config.Degree, 1, 1
+		topology.IdleLifetime = 8 * Slot
 	}
 	return values
 }

@@ -33,7 +33,6 @@ type process struct {
 	startedAt time.Duration
 	turn      schedule.Turn
 	endpoints []*endpoint
-	dials     dialState
 	scheme    *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }

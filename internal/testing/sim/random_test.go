@@ -52,6 +52,7 @@ func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	t.Helper()
 	testName := map[Mode]string{
 		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
+		ModeSparse: "TestRandomSparseFaults",
 	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
@@ -114,6 +115,8 @@ func TestRandomFaults(t *testing.T) {
 		"permit_majority", "permit_mass_restart", "required_wait", "false_confirmation", "store_slow", "store_down",
 		"store_emptied", "store_rolled_back", "upgrade", "secondary_id", "refused_secondary_id")
 }
+
+func TestRandomSparseFaults(t *testing.T) { runSeeds(t, ModeSparse, 6, "cut") }
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }
 

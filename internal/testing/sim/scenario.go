@@ -21,13 +21,16 @@ const (
 	// ModeBeyond makes a third or more of the stake Byzantine or duplicated. Claim 2,
 	// promise 2 and the ledger's invariants still hold.
 	ModeBeyond Mode = "beyond"
+	// ModeSparse is ModeWithin with so many validators that most have no connection to each other.
+	ModeSparse Mode = "sparse"
 	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
 	ModeResources Mode = "resources"
 )
 
 const (
-	backupInterval    = 3 * Slot
-	maxBackupsPerHost = 4
+	backupInterval                   = 3 * Slot
+	maxBackupsPerHost                = 4
+	sparseFounderCount, sparseDegree = 24, 6
 )
 
 // BeyondExemptions are the properties that need faulty stake below a third.
@@ -55,15 +58,24 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 		return runResourceSeed(seed, trace)
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
+	isSparse := mode == ModeSparse
+	if isSparse {
+		mode = ModeWithin
+	}
 	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
 		Seed: seed, Trace: trace, Stakes: drawStakes(random), HasVariants: true, HasSecondaryIDs: true,
 		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
 		JobDuration: drawElement(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
 	}
+	if config.Degree = drawElement(rand.New(rand.NewPCG(seed, 7)), 0, 0, 2); isSparse {
+		for config.Degree = sparseDegree; len(config.Stakes) < sparseFounderCount; {
+			config.Stakes = append(config.Stakes, drawElement(random, config.Stakes...))
+		}
+	}
 	// With an interval of 4, a snapshot pays only for a gap of 38 blocks or more.
 	config.SnapshotIntervalBlocks = drawElement[uint64](random, 1, 1, 4)
-	isLong := random.IntN(4) == 0
+	isLong := random.IntN(4) == 0 && !isSparse
 	if isLong {
 		s.faultsEndAt *= 4
 	}

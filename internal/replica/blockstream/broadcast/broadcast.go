@@ -120,9 +120,16 @@ func (b *Broadcaster) listHealthy() types.Bitmap {
 	return b.healthy
 }
 
+func (b *Broadcaster) listChildren(path *route, key Key, self types.NodeID) []types.NodeID {
+	if set := b.turn.Set; !b.peers.IsSparse() {
+		return path.listFullMeshChildren(set, selectVersion4Hubs(set, b.peers.ListByStake()), key, self)
+	}
+	return path.listChildren(b.peers.Demand.Graph(), b.turn.Set, key, self)
+}
+
 func (b *Broadcaster) relayItem(key Key, relayed item, path *route) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
-		for _, child := range path.listChildren(b.turn.Set, b.peers.ListHubs(), key, self) {
+		for _, child := range b.listChildren(path, key, self) {
 			// What is queued for a silent peer would compete with its catch-up when it returns.
 			if !b.peers.IsSilentOnAllPaths(child) {
 				b.peers.SendTo(child, relayed.kind, relayed.encoded)

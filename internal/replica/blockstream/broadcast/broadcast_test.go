@@ -68,7 +68,6 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		node.broadcaster = NewStreamReceiver(repairer, node)
 		node.broadcaster.HandleTurn(turn)
 	}
-	// After a slot, the validators that are no hubs announce that they are connected to all.
 	network.RunFor(keys.Genesis.SlotDuration() + time.Second)
 	leader = others[turn.Leader]
 	return network, leader, slices.Delete(others, int(turn.Leader), int(turn.Leader)+1)

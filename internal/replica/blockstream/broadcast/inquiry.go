@@ -92,7 +92,7 @@ func (r *Repairer) sendInquiry(items []*missingItem) {
 func (r *Repairer) selectInquiredPeers() (selected []wire.Peer) {
 	self, _ := r.peers.Self()
 	if site := r.sites.findSite(self); site != noSite {
-		near := slices.Collect(r.sites[site].Intersect(r.listHealthy()).All())
+		near := slices.Collect(r.sites[site].Intersect(r.listHealthy()).Intersect(r.peers.ListAnswering()).All())
 		for range min(len(near), r.tuning.InquiredPeerCount/2) {
 			if peer, isConnected := r.peers.FindPreferred(near[r.ctx.Random().IntN(len(near))]); isConnected {
 				addIfAbsent(&selected, peer)

@@ -1,12 +1,11 @@
 package broadcast
 
 import (
-	"encoding/binary"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/topology"
 	"marlowe.example/marrow/types"
 )
 
@@ -15,9 +14,9 @@ type Shape uint8
 
 // The shapes. Their values are part of the peer protocol.
 const (
-	// ShapeBulk takes three hops, and the signer sends a few copies.
+	// ShapeBulk has the signer send a few copies.
 	ShapeBulk Shape = iota
-	// ShapeShallow takes at most two hops that may be long.
+	// ShapeShallow has the signer send more copies, which saves a hop.
 	ShapeShallow
 	// ShapeDirect has the signer send to every validator.
 	ShapeDirect
@@ -70,10 +69,8 @@ func (r *route) isOversized(set *types.ValidatorSet) bool {
 }
 
 // listChildren returns the validators to which node sends the item with key.
-func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key, node types.NodeID) []types.NodeID {
+func (r *route) listChildren(graph *topology.Graph, set *types.ValidatorSet, key Key, node types.NodeID) []types.NodeID {
 	var children []types.NodeID
-	// This capacity keeps the tree of a usual validator set off the heap.
-	buffer := make([]types.NodeID, 0, 1024)
 	// One connection between sites cannot carry all that a disseminator sends, so a distant
 	// leader gets the item from a root at its site, or from two if the item is urgent.
 	site, leaderSite, signerSite := r.sites.findSite(node), r.sites.findSite(r.leader), r.sites.findSite(r.signer)
@@ -83,79 +80,45 @@ func (r *route) listChildren(set *types.ValidatorSet, hubs types.Bitmap, key Key
 			children = append(children, r.leader)
 		}
 		for site := noSite; site < len(r.sites); site++ {
-			order, rootCount := r.buildTree(buffer, set, hubs, key, site)
-			children = append(children, order[:rootCount]...)
+			_, roots := graph.BuildTree(r.specifyTree(set, key, site), node)
+			children = append(children, roots...)
 		}
 		return children
 	}
-	order, rootCount := r.buildTree(buffer, set, hubs, key, site)
-	position := slices.Index(order, node)
-	if position < 0 {
-		return nil
-	}
+	roots, treeChildren := graph.BuildTree(r.specifyTree(set, key, site), node)
+	position := slices.Index(roots, node)
 	if isLeaderDistant && site == leaderSite && (position == 0 || (position == 1 && r.shape != ShapeBulk)) {
 		children = append(children, r.leader)
 	}
 	// A root also sends to the next one, so that a packet lost between sites delays nobody.
-	if site != signerSite && position < rootCount && rootCount > 1 && r.shape != ShapeDirect {
-		children = append(children, order[(position+1)%rootCount])
+	if site != signerSite && position >= 0 && len(roots) > 1 && r.shape != ShapeDirect {
+		children = append(children, roots[(position+1)%len(roots)])
 	}
-	fanOut := computeFanOut(len(order), rootCount)
-	first := min(rootCount+position*fanOut, len(order))
-	return append(children, order[first:min(first+fanOut, len(order))]...)
+	return append(children, treeChildren...)
 }
 
-// buildTree returns the validators of site in breadth-first order, and the number of roots.
-// Each item has its own pseudo-random order, which spreads the sending evenly. It overwrites buffer.
-func (r *route) buildTree(
-	buffer []types.NodeID, set *types.ValidatorSet, hubs types.Bitmap, key Key, site int,
-) ([]types.NodeID, int) {
+// specifyTree gives each item its own tree, which spreads the sending evenly.
+func (r *route) specifyTree(set *types.ValidatorSet, key Key, site int) *topology.TreeSpec {
+	// maxFanOut trades the number of hops for even loads (journal/sparse-mesh.md).
+	const maxFanOut = 8
+	members := r.listTreeMembers(set, site)
+	rootCount := r.shape.countRoots(members.Count(), site != noSite)
+	return &topology.TreeSpec{
+		Seed: key, Source: r.signer, RootCount: rootCount, ChainsRoots: site != noSite && site != r.sites.findSite(r.signer),
+		Members: members, Relays: r.relays, FanOut: min(computeFanOut(members.Count(), max(rootCount, 1))+1, maxFanOut),
+	}
+}
+
+func (r *route) listTreeMembers(set *types.ValidatorSet, site int) types.Bitmap {
 	members := r.sites.listMembers(set.Indexes(), site)
 	for _, excluded := range []types.NodeID{r.signer, r.leader} {
 		if members.Has(excluded) {
 			members = members.Subtract(types.NewBitmap(excluded))
 		}
 	}
-	relays, leaves := members.Intersect(r.relays), members.Subtract(r.relays)
-	// The shuffle is part of the protocol, so it depends on PCG's output alone.
-	source := rand.NewPCG(binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:]))
-	order := buffer[:0]
-	for _, indexes := range []types.Bitmap{relays, leaves.Intersect(hubs), leaves.Subtract(hubs)} {
-		first := len(order)
-		for index := range indexes.All() {
-			order = append(order, index)
-		}
-		for group := order[first:]; len(group) > 1; group = group[:len(group)-1] {
-			last, other := len(group)-1, source.Uint64()%uint64(len(group))
-			group[last], group[other] = group[other], group[last]
-		}
-	}
-	rootCount := r.shape.countRoots(len(order), site != noSite)
-	moveHubsAboveLeaves(order, hubs, rootCount, relays.Count())
-	return order, rootCount
+	return members
 }
 
 func computeFanOut(memberCount, rootCount int) int {
 	return computeCeilingRoot(memberCount/rootCount) + 1
-}
-
-// moveHubsAboveLeaves reorders the first relayCount members of order so that, as far as
-// possible, the parents of the others are hubs. Those others may be connected to hubs only.
-func moveHubsAboveLeaves(order []types.NodeID, hubs types.Bitmap, rootCount, relayCount int) {
-	firstLeaf := max(relayCount, rootCount)
-	if firstLeaf == len(order) {
-		return
-	}
-	fanOut := computeFanOut(len(order), rootCount)
-	firstParent, lastParent := (firstLeaf-rootCount)/fanOut, min((len(order)-1-rootCount)/fanOut, relayCount-1)
-	for parent, source := firstParent, relayCount-1; parent <= lastParent && source >= 0; {
-		switch {
-		case hubs.Has(order[parent]):
-			parent++
-		case hubs.Has(order[source]) && (source < firstParent || source > lastParent):
-			order[parent], order[source] = order[source], order[parent]
-		default:
-			source--
-		}
-	}
 }

@@ -47,6 +47,21 @@ func (r *Roster) TakeCensus(registry *ledger.Registry, self Process) *Census {
 	return c
 }
 
+// Estimator extends what a process has found to the validators that it does not observe. See peers.Table.
+type Estimator interface {
+	EstimateStake(found types.Bitmap) uint64
+	EstimateVotingStake(found types.Bitmap) uint64
+}
+
+// Extrapolate returns a copy with estimated stakes. A leader observes all validators, and needs none.
+func (c *Census) Extrapolate(estimator Estimator) *Census {
+	estimate := *c
+	estimate.registeredStake = estimator.EstimateVotingStake(c.registered)
+	estimate.candidateStake = min(estimator.EstimateStake(c.candidates), c.thresholds.Set.TotalStake()-estimate.registeredStake)
+	estimate.markedStake = min(estimator.EstimateStake(c.marked), estimate.candidateStake)
+	return &estimate
+}
+
 // HasCandidates reports whether a validator is expected to approve only as a candidate.
 func (c *Census) HasCandidates() bool { return c.candidateStake > 0 }
 
@@ -94,7 +109,7 @@ func (c *Census) canMassRestartHelp() bool {
 	return c.registeredStake < c.thresholds.GetMajorityStake()+spareStake
 }
 
-// FillReport sets the fields of report that describe the network. byStake has the validators by descending stake.
+// FillReport sets the fields of report that describe the network. byStake has the observed validators by descending stake.
 func (c *Census) FillReport(report *Report, byStake []types.NodeID) {
 	report.RegisteredStake, report.CandidateStake = c.registeredStake, c.candidateStake
 	stake := c.registeredStake + c.candidateStake

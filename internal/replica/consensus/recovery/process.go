@@ -239,12 +239,6 @@ func (p *Process) IsBlocked() bool {
 	return !p.Peers.IsQuorumResponsive() || max(p.Engine.GetMissingHeights()) > p.Status.GetHeight()+maxLagBlocks
 }
 
-// NeedsFurtherPeers reports whether a query of a process that is no standby lacks replies.
-func (p *Process) NeedsFurtherPeers() bool {
-	q, role := p.recovery.query, p.Peers.Role()
-	return q != nil && role != peers.RoleActive && role != peers.RoleStandby && !q.isComplete(q.counted.Union(q.pending))
-}
-
 // Confirm gives the process current state, by its operator's statement.
 func (p *Process) Confirm() {
 	p.Engine.Store(signer.Request{})

@@ -134,13 +134,13 @@ func (r *Recovery) listRecipients(in Input) (recipients []wire.Peer, unreachable
 	return recipients, unreachable
 }
 
-// selectSearchTargets returns the hubs of unreachable whose dial has had time to succeed, unless the query is complete without them.
+// selectSearchTargets returns unreachable once their dials have had time to succeed, unless the query is complete without them.
 func (r *Recovery) selectSearchTargets(in Input, unreachable []types.NodeID) []types.NodeID {
 	q := r.query
 	if len(unreachable) == 0 || in.Role == peers.RoleActive || in.Now < r.tuning.ResendInterval || q.isComplete(q.counted) {
 		return nil
 	}
-	return slices.DeleteFunc(unreachable, func(node types.NodeID) bool { return !r.connections.ListHubs().Has(node) })
+	return unreachable
 }
 
 // needsReply reports whether node has not replied, or may answer differently now.

@@ -18,7 +18,6 @@ type Connections interface {
 	FindPreferred(node types.NodeID) (wire.Peer, bool)
 	FindReachable(node types.NodeID) (wire.Peer, bool)
 	IsActive(node types.NodeID) bool
-	ListHubs() types.Bitmap
 }
 
 // Input is the state of the process when an event occurs.

@@ -49,7 +49,6 @@ func (s *script) FindPreferred(node types.NodeID) (wire.Peer, bool) {
 }
 func (s *script) FindReachable(node types.NodeID) (wire.Peer, bool) { return s.FindPreferred(node) }
 func (s *script) IsActive(node types.NodeID) bool                   { return s.active.Has(node) }
-func (s *script) ListHubs() types.Bitmap                            { return types.NewBitmap(1, 2, 3, 4, 5) }
 
 func (s *script) expectRole(step string, expected peers.Role) {
 	s.t.Helper()

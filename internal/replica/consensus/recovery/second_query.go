@@ -21,7 +21,7 @@ func (r *Recovery) planSecondQuery(in Input) {
 	var stake, currentStake uint64
 	for rank, node := range byStake {
 		hasEnoughStake := stake >= q.set.TotalStake()/100*r.tuning.PromptStakePercent
-		if rank >= r.tuning.MinHubCount && hasEnoughStake && q.set.ExceedsThird(currentStake) {
+		if rank >= r.tuning.PromptCount && hasEnoughStake && q.set.ExceedsThird(currentStake) {
 			q.postponed = types.NewBitmap(byStake[rank:]...)
 			break
 		}

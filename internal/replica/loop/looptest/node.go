@@ -145,3 +145,9 @@ func (n *Node) GetHeight(peer wire.Peer) uint64 {
 	}
 	return 0
 }
+
+// IsSparse is false, because the network has a full mesh.
+func (n *Node) IsSparse() bool { return false }
+
+// RequestAll reports that no dial is in progress.
+func (n *Node) RequestAll() (isDialing bool) { return false }

@@ -41,6 +41,9 @@ type Peers interface {
 	SampleLive(count int) []wire.Peer
 	SendTo(node types.NodeID, kind wire.Kind, payload []byte)
 	Broadcast(kind wire.Kind, payload []byte)
+	// RequestAll has the node dial all others, and reports whether any dial may still be in progress.
+	RequestAll() (isDialing bool)
+	IsSparse() bool
 }
 
 // Enforcer is used on the loop only, except for Votes.

@@ -134,6 +134,7 @@ func (e *Enforcer) spreadOverdueEvidence(isDetached bool) {
 	}
 	payload := codec.Encode(&offer)
 	if offer.isBroadcast {
+		e.peers.RequestAll()
 		e.peers.Broadcast(wire.KindEvidence, payload)
 		return
 	}

@@ -15,6 +15,7 @@ const (
 	replicationTimeoutSlots = 2
 	// A burst is a group of requests that would cost over maxImmediateCopies. It can reach all nodes
 	// at once, so it first waits burstDelaySlots for blocks, which need no further message.
+	// So do requests that would cost a handshake with every validator.
 	maxImmediateCopies = 1024
 	burstDelaySlots    = 3
 )
@@ -55,7 +56,8 @@ func (e *Enforcer) replicateRequest(r *request) {
 	e.isReplicating = true
 	e.ctx.After(e.ctx.Slot/maxForwardsPerSlot, func() {
 		isBurst := len(e.unreplicated) > 1 && len(e.unreplicated)*len(e.peers.ListConnected()) > maxImmediateCopies
-		if isBurst && e.hasRecentBlock() {
+		needsDials := e.peers.IsSparse() && !e.isQuorum(e.listConnectedNodes())
+		if (isBurst || needsDials) && e.hasRecentBlock() {
 			e.ctx.After(burstDelaySlots*e.ctx.Slot, e.startReplication)
 		} else {
 			e.startReplication()
@@ -82,6 +84,10 @@ func (e *Enforcer) answerFinalizedRequests() {
 
 // startReplication takes the waiting requests whose votes fit into one message.
 func (e *Enforcer) startReplication() {
+	if len(e.unreplicated) > 0 && e.peers.RequestAll() {
+		e.ctx.After(e.ctx.Slot/maxForwardsPerSlot, e.startReplication)
+		return
+	}
 	c := &replication{Enforcer: e}
 	for len(e.unreplicated) > 0 && (len(c.votes) == 0 || len(c.votes)+len(e.unreplicated[0].votes) <= voteindex.MaxForwardedVotes) {
 		r := e.unreplicated[0]
@@ -96,14 +102,23 @@ func (e *Enforcer) startReplication() {
 	if self, isRegistered := e.peers.Self(); isRegistered {
 		c.holders.Add(self)
 	}
-	recipients, reachable := e.peers.ListConnected(), slices.Clone(c.holders)
-	for _, peer := range recipients {
-		reachable.Add(peer.Node)
-	}
-	if e.isQuorum(reachable) {
-		c.sendCopies(recipients)
+	if e.isQuorum(e.listConnectedNodes()) {
+		c.sendCopies(e.peers.ListConnected())
 	}
 	c.finishIfDecided()
+}
+
+// listConnectedNodes returns the connected validators, and the own.
+func (e *Enforcer) listConnectedNodes() (nodes types.Bitmap) {
+	if self, isRegistered := e.peers.Self(); isRegistered && self < types.FirstObserverID {
+		nodes.Add(self)
+	}
+	for _, peer := range e.peers.ListConnected() {
+		if peer.Node < types.FirstObserverID {
+			nodes.Add(peer.Node)
+		}
+	}
+	return nodes
 }
 
 func (e *Enforcer) isQuorum(nodes types.Bitmap) bool {

@@ -60,8 +60,8 @@ func (r *runner) waitForMesh(ctx context.Context) error {
 	}
 	return r.waitForNodes(ctx, nodeIndexes, func(ctx context.Context, nodeIndex int) error {
 		status, err := r.checkVoting(ctx, nodeIndex)
-		if expectedCount := r.plan.Spec.ValidatorCount - 1; err == nil && status.PeerCount < expectedCount {
-			return fmt.Errorf("%d of %d peers are connected", status.PeerCount, expectedCount)
+		if err == nil && status.ConnectedStakeRatio < 1 {
+			return fmt.Errorf("%d peers and %.4f of the stake are connected", status.PeerCount, status.ConnectedStakeRatio)
 		}
 		return err
 	})

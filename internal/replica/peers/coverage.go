@@ -1,0 +1,126 @@
+package peers
+
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
+)
+
+// Without a full mesh, only leaders are connected to all validators. A node observes those that are connected, and
+// those that it has dialed for long enough. It judges another by the votes in recent blocks, and estimates
+// their stake as a whole from its neighbors, which are a random sample.
+
+// recentTipSlots is the age up to which the votes in the tip say who votes now.
+const recentTipSlots = 3
+
+// coverage is what the tip says about the validators that are not observed.
+type coverage struct {
+	// silentVoters have no vote in the recent blocks.
+	silentVoters types.Bitmap
+	tipSlot      uint64
+}
+
+// SetTip records the finalized block, and the registry after it.
+func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
+	t.SetFinalized(header.Height, registry.Set)
+	t.SetRules(header.Rules())
+	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
+	t.coverage = coverage{tipSlot: header.Slot}
+	for _, node := range t.byStake {
+		if registry.Participation[node].LastVoteHeight+t.ctx.Tuning().Topology.RecentVoteBlocks <= header.Height {
+			t.silentVoters.Add(node)
+		}
+	}
+}
+
+// IsObserved reports whether the node knows by itself if node can be reached.
+func (t *Table) IsObserved(node types.NodeID) bool {
+	return t.isConnected(node) || t.Demand.WasNeededFor(node, t.getProbeTimeout())
+}
+
+// ListObserved returns the observed validators, by descending stake.
+func (t *Table) ListObserved() []types.NodeID {
+	return slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsObserved(node) })
+}
+
+func (t *Table) isNeighbor(node types.NodeID) bool {
+	return t.Demand.Graph().AreNeighbors(t.self.Node, node)
+}
+
+func (t *Table) isConnected(node types.NodeID) bool {
+	return t.IsSelf(node) || t.findPreferred(node) != nil
+}
+
+// ListHubs returns the validators that every node is connected to. It is read-only.
+func (t *Table) ListHubs() []types.NodeID {
+	if !t.Demand.IsSparse() {
+		return t.byStake
+	}
+	return t.byStake[:min(len(t.byStake), t.ctx.Tuning().Topology.HubCount)]
+}
+
+// EstimateStake returns the stake of the validators with a property, of which the node has seen found. It
+// is exact if all validators are observed.
+func (t *Table) EstimateStake(found types.Bitmap) uint64 {
+	stake := t.set.SumStake(found)
+	if !t.Demand.IsSparse() {
+		return stake
+	}
+	var unobservedStake, sampledStake, foundSampledStake uint64
+	for _, node := range t.byStake[len(t.ListHubs()):] {
+		switch isSampled := t.isNeighbor(node); {
+		case isSampled && found.Has(node):
+			foundSampledStake += t.getStake(node)
+			fallthrough
+		case isSampled:
+			sampledStake += t.getStake(node)
+		case !found.Has(node) && !t.IsObserved(node):
+			unobservedStake += t.getStake(node)
+		}
+	}
+	if sampledStake == 0 {
+		return stake
+	}
+	return stake + min(uint64(float64(unobservedStake)*float64(foundSampledStake)/float64(sampledStake)), unobservedStake)
+}
+
+// EstimateVotingStake is EstimateStake for a property that every validator has whose votes reach the blocks.
+// While the tip is recent, it counts those that are not observed by their votes.
+func (t *Table) EstimateVotingStake(found types.Bitmap) uint64 {
+	if !t.Demand.IsSparse() || t.height == 0 || t.ctx.Genesis.LastEndedSlot(t.ctx.Now()) >= t.tipSlot+recentTipSlots {
+		return t.EstimateStake(found)
+	}
+	found = slices.Clone(found)
+	for _, node := range t.byStake {
+		if !t.silentVoters.Has(node) && !t.isNeighbor(node) && !t.IsObserved(node) {
+			found.Add(node)
+		}
+	}
+	return t.set.SumStake(found)
+}
+
+// ListAnswering returns this process's validator, and those that are connected and not silent.
+func (t *Table) ListAnswering() (answering types.Bitmap) {
+	for _, node := range t.byStake {
+		if t.IsAnswering(node) {
+			answering.Add(node)
+		}
+	}
+	return answering
+}
+
+// ListVoting returns the validators that the node has itself found not to be Down.
+func (t *Table) ListVoting() (voting types.Bitmap) {
+	for _, node := range t.byStake {
+		if t.getObservedHealth(node) != Down {
+			voting.Add(node)
+		}
+	}
+	return voting
+}
+
+// IsQuorumResponsive reports whether the process and the validators that answer are a quorum.
+func (t *Table) IsQuorumResponsive() bool {
+	return t.set != nil && t.set.IsQuorum(t.EstimateVotingStake(t.ListAnswering()))
+}
