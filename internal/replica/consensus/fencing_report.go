@@ -20,7 +20,7 @@ func (e *Engine) fillFencingReport(report *Report) {
 	}
 	observed, isStalled := e.Peers.ListObserved(), e.pacemaker.IsStalled(e.ctx.Elapsed())
 	e.incarnation.estimateCensus().FillReport(&report.Fencing, observed)
-	if !isStalled && len(observed) < len(e.Peers.ListByStake()) {
+	if !isStalled && e.Peers.HasRecentTip() && len(observed) < len(e.Peers.ListByStake()) {
 		report.Fencing.Wait = nil // An estimate alone shows no wait.
 	}
 	switch {

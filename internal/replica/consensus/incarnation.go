@@ -44,9 +44,10 @@ type incarnation struct {
 	// ableAt is when the process last had what it needs to vote.
 	ableAt time.Duration
 
-	census          *fencing.Census
-	censusExpiresAt time.Duration
-	searchAt        time.Duration
+	// estimate is nil until estimateCensus has extended census.
+	census, estimate *fencing.Census
+	censusExpiresAt  time.Duration
+	searchAt         time.Duration
 }
 
 func newIncarnation(shared *core, storage *storage) *incarnation {
@@ -362,10 +363,10 @@ func (i *incarnation) isOmitted() bool {
 
 // estimateCensus extends a recent census to the validators that the process does not observe.
 func (i *incarnation) estimateCensus() *fencing.Census {
-	if !i.Peers.Demand.IsSparse() {
-		return i.getCensus()
+	if census := i.getCensus(); i.estimate == nil {
+		i.estimate = census.Extrapolate(i.Peers)
 	}
-	return i.getCensus().Extrapolate(i.Peers)
+	return i.estimate
 }
 
 // getCensus returns a recent census of the validators.
@@ -379,7 +380,7 @@ func (i *incarnation) getCensus() *fencing.Census {
 func (i *incarnation) takeCensus() *fencing.Census {
 	values := &i.ctx.Tuning().Fencing
 	i.census, i.censusExpiresAt = i.roster.TakeCensus(i.tip, i.describeSelf()), i.ctx.Elapsed()+values.IdleCensusLifetime
-	if len(i.census.List) > 0 {
+	if i.estimate = nil; len(i.census.List) > 0 {
 		i.censusExpiresAt = i.ctx.Elapsed() + values.CensusLifetime
 	}
 	return i.census

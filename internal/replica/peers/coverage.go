@@ -19,6 +19,8 @@ type coverage struct {
 	// silentVoters have no vote in the recent blocks.
 	silentVoters types.Bitmap
 	tipSlot      uint64
+	// sample has the neighbors that are no hubs.
+	sample types.Bitmap
 }
 
 // SetTip records the finalized block, and the registry after it.
@@ -27,7 +29,10 @@ func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
 	t.SetRules(header.Rules())
 	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
 	t.coverage = coverage{tipSlot: header.Slot}
-	for _, node := range t.byStake {
+	for rank, node := range t.byStake {
+		if rank >= len(t.ListHubs()) && t.Demand.Graph().AreNeighbors(t.self.Node, node) {
+			t.sample.Add(node)
+		}
 		if registry.Participation[node].LastVoteHeight+t.ctx.Tuning().Topology.RecentVoteBlocks <= header.Height {
 			t.silentVoters.Add(node)
 		}
@@ -36,16 +41,12 @@ func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
 
 // IsObserved reports whether the node knows by itself if node can be reached.
 func (t *Table) IsObserved(node types.NodeID) bool {
-	return t.isConnected(node) || t.Demand.WasNeededFor(node, t.getProbeTimeout())
+	return t.isConnected(node) || (t.Demand.IsNeeded(node) && t.Demand.WasNeededFor(node, t.getProbeTimeout()))
 }
 
 // ListObserved returns the observed validators, by descending stake.
 func (t *Table) ListObserved() []types.NodeID {
 	return slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsObserved(node) })
-}
-
-func (t *Table) isNeighbor(node types.NodeID) bool {
-	return t.Demand.Graph().AreNeighbors(t.self.Node, node)
 }
 
 func (t *Table) isConnected(node types.NodeID) bool {
@@ -60,44 +61,45 @@ func (t *Table) ListHubs() []types.NodeID {
 	return t.byStake[:min(len(t.byStake), t.ctx.Tuning().Topology.HubCount)]
 }
 
+// HasRecentTip reports whether the finalized block is only a few slots old by the local clock.
+func (t *Table) HasRecentTip() bool {
+	return t.height > 0 && t.ctx.Genesis.LastEndedSlot(t.ctx.Now()) < t.tipSlot+recentTipSlots
+}
+
+// listUnobserved returns the validators that are neither observed nor in the sample.
+func (t *Table) listUnobserved() types.Bitmap {
+	unobserved := t.Demand.ListNotNeededFor(t.set.Indexes(), t.getProbeTimeout()).Subtract(t.sample)
+	var connected types.Bitmap
+	for node, preferred := range t.preferred {
+		if preferred != nil {
+			connected.Add(types.NodeID(node))
+		}
+	}
+	if t.isRegistered && t.self.Node < types.FirstObserverID {
+		connected.Add(t.self.Node)
+	}
+	return unobserved.Subtract(connected)
+}
+
 // EstimateStake returns the stake of the validators with a property, of which the node has seen found. It
 // is exact if all validators are observed.
 func (t *Table) EstimateStake(found types.Bitmap) uint64 {
 	stake := t.set.SumStake(found)
-	if !t.Demand.IsSparse() {
+	if len(t.sample) == 0 {
 		return stake
 	}
-	var unobservedStake, sampledStake, foundSampledStake uint64
-	for _, node := range t.byStake[len(t.ListHubs()):] {
-		switch isSampled := t.isNeighbor(node); {
-		case isSampled && found.Has(node):
-			foundSampledStake += t.getStake(node)
-			fallthrough
-		case isSampled:
-			sampledStake += t.getStake(node)
-		case !found.Has(node) && !t.IsObserved(node):
-			unobservedStake += t.getStake(node)
-		}
-	}
-	if sampledStake == 0 {
-		return stake
-	}
-	return stake + min(uint64(float64(unobservedStake)*float64(foundSampledStake)/float64(sampledStake)), unobservedStake)
+	unobservedStake := t.set.SumStake(t.listUnobserved().Subtract(found))
+	ratio := float64(t.set.SumStake(found.Intersect(t.sample))) / float64(t.set.SumStake(t.sample))
+	return stake + min(uint64(ratio*float64(unobservedStake)), unobservedStake)
 }
 
 // EstimateVotingStake is EstimateStake for a property that every validator has whose votes reach the blocks.
 // While the tip is recent, it counts those that are not observed by their votes.
 func (t *Table) EstimateVotingStake(found types.Bitmap) uint64 {
-	if !t.Demand.IsSparse() || t.height == 0 || t.ctx.Genesis.LastEndedSlot(t.ctx.Now()) >= t.tipSlot+recentTipSlots {
+	if !t.IsSparse() || !t.HasRecentTip() {
 		return t.EstimateStake(found)
 	}
-	found = slices.Clone(found)
-	for _, node := range t.byStake {
-		if !t.silentVoters.Has(node) && !t.isNeighbor(node) && !t.IsObserved(node) {
-			found.Add(node)
-		}
-	}
-	return t.set.SumStake(found)
+	return t.set.SumStake(found.Union(t.listUnobserved().Subtract(t.silentVoters)))
 }
 
 // ListAnswering returns this process's validator, and those that are connected and not silent.

@@ -31,7 +31,7 @@ func (h Health) String() string { return [...]string{"healthy", "slow", "behind"
 // and the relayed path. A validator that is not observed is Healthy if recent blocks have its vote.
 func (t *Table) GetHealth(node types.NodeID) Health {
 	health := t.getObservedHealth(node)
-	if health == Down && !t.IsObserved(node) && !t.silentVoters.Has(node) && t.getStake(node) > 0 {
+	if health == Down && !t.silentVoters.Has(node) && !t.IsObserved(node) && t.getStake(node) > 0 {
 		return Healthy
 	}
 	return health

@@ -12,6 +12,10 @@ import (
 // lease is an uninterrupted series of requests for a connection, in elapsed time.
 type lease struct{ startedAt, expiresAt time.Duration }
 
+func (l lease) hasLasted(duration, now time.Duration) bool {
+	return now < l.expiresAt && now-l.startedAt >= duration
+}
+
 // Demand has the connections that the node needs. With a complete graph, it needs all.
 type Demand struct {
 	ctx    *loop.Context
@@ -85,8 +89,22 @@ func (d *Demand) WasNeededFor(node types.NodeID, duration time.Duration) bool {
 		return true
 	}
 	now := d.ctx.Elapsed()
-	isOldEnough := func(held lease) bool { return now < held.expiresAt && now-held.startedAt >= duration }
-	return isOldEnough(d.all) || isOldEnough(d.leases[node])
+	return d.all.hasLasted(duration, now) || d.leases[node].hasLasted(duration, now)
+}
+
+// ListNotNeededFor returns those of validators for which WasNeededFor is false.
+func (d *Demand) ListNotNeededFor(validators types.Bitmap, duration time.Duration) types.Bitmap {
+	now := d.ctx.Elapsed()
+	if !d.IsSparse() || d.all.hasLasted(duration, now) {
+		return nil
+	}
+	var needed types.Bitmap
+	for node, held := range d.leases {
+		if validators.Has(node) && held.hasLasted(duration, now) {
+			needed.Add(node)
+		}
+	}
+	return validators.Subtract(needed)
 }
 
 // ListRequested returns the nodes that Request has named lately, by ascending ID.
