@@ -64,8 +64,8 @@ func TestCrowdedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
 		for _, node := range nodes[1:] {
 			table.Remove(node.Peer)
 		}
-		if table.relayer.search.everConnected = nil; test.hasLostConnection {
-			table.relayer.search.everConnected = types.NewBitmap(validatorCount - 1)
+		if table.router.search.everConnected = nil; test.hasLostConnection {
+			table.router.search.everConnected = types.NewBitmap(validatorCount - 1)
 		}
 		network.Filter = func(m *looptest.Message) bool {
 			if m.Kind == wire.KindEnvelope {

@@ -44,7 +44,7 @@ func (t *Table) getObservedHealth(node types.NodeID) Health {
 	direct := t.findDirectInstance(node)
 	health := t.assessInstance(direct)
 	if health != Healthy && t.isOverdue(direct) {
-		return min(health, t.relayer.getHealth(node))
+		return min(health, t.router.getHealth(node))
 	}
 	return health
 }

@@ -56,8 +56,8 @@ func (t *Table) FindInstance(node types.NodeID) (Instance, bool) {
 	if direct := t.findDirectInstance(node); direct != nil && !t.isInstanceSilent(direct) {
 		return t.describeInstance(direct), true
 	}
-	target := t.relayer.remotes[node]
-	if target == nil || target.state.heardAt == 0 || !t.relayer.hasRoute(node) || t.isInstanceSilent(&target.state) {
+	target := t.router.remotes[node]
+	if target == nil || target.state.heardAt == 0 || !t.router.hasRoute(node) || t.isInstanceSilent(&target.state) {
 		return Instance{}, false
 	}
 	return t.describeInstance(&target.state), true

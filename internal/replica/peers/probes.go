@@ -23,7 +23,7 @@ func (t *Table) Probe(nodes ...types.NodeID) {
 		if target != nil && !t.hasRecentOpenProbe(target) {
 			t.sendProbe(target)
 		}
-		t.relayer.accompanyProbe(node, target)
+		t.router.accompanyProbe(node, target)
 	}
 }
 

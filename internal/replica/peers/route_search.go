@@ -67,7 +67,7 @@ func (t *Table) hasAnswered(node types.NodeID, sentAt time.Duration) bool {
 }
 
 // handleConnection counts only a validator's first connection, so that reconnecting delays no search.
-func (r *relayer) handleConnection(node types.NodeID) {
+func (r *router) handleConnection(node types.NodeID) {
 	if r.table.getStake(node) > 0 && !r.search.everConnected.Has(node) {
 		r.search.everConnected.Add(node)
 		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, r.ctx.Tuning().Recovery.SettlingDelay)
@@ -75,7 +75,7 @@ func (r *relayer) handleConnection(node types.NodeID) {
 }
 
 // handleDisconnection keeps what a search for the validator needs.
-func (r *relayer) handleDisconnection(removed *instance) {
+func (r *router) handleDisconnection(removed *instance) {
 	if node := removed.peer.Node; r.table.getStake(node) > 0 {
 		target := r.getRemote(node)
 		target.peer, target.state.landmark = removed.peer, removed.landmark
@@ -86,13 +86,13 @@ func (r *relayer) handleDisconnection(removed *instance) {
 	}
 }
 
-func (r *relayer) canRelayTo(node types.NodeID) bool {
+func (r *router) canRelayTo(node types.NodeID) bool {
 	t := r.table
 	return t.isRegistered && !t.IsSelf(node) && t.getStake(t.self.Node) > 0 && t.getStake(node) > 0
 }
 
 // accompanyProbe watches a direct probe of node, and repeats it through node's relays.
-func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
+func (r *router) accompanyProbe(node types.NodeID, direct *instance) {
 	t, now := r.table, r.ctx.Elapsed()
 	if (direct == nil && !t.Demand.IsNeeded(node)) || !r.canRelayTo(node) {
 		return
@@ -107,13 +107,13 @@ func (r *relayer) accompanyProbe(node types.NodeID, direct *instance) {
 	}
 	state := &r.getRemote(node).state
 	if state.confirmedAt < now-t.tuning.ProbeRepeatInterval && !t.hasRecentOpenProbe(state) {
-		r.sendEnvelope(wire.Peer{Node: node}, wire.KindPresence, t.encodePresence(t.openProbe(state), 0), relays...)
+		r.envelopes.Send(wire.Peer{Node: node}, wire.KindPresence, t.encodePresence(t.openProbe(state), 0), relays...)
 	}
 }
 
 // checkWatchedProbes starts at most one search. A suspected site gets it at once, and a single
 // validator only after a long silence or without a connection.
-func (r *relayer) checkWatchedProbes() {
+func (r *router) checkWatchedProbes() {
 	t, search, now := r.table, &r.search, r.ctx.Elapsed()
 	var atSuspectedSite, lost []types.NodeID
 	suspicions := map[Landmark]bool{}
@@ -153,11 +153,11 @@ func (r *relayer) checkWatchedProbes() {
 
 // SearchRoutes searches relays for one of nodes, which are not connected, if the rate limit allows it.
 func (t *Table) SearchRoutes(nodes []types.NodeID) {
-	t.relayer.searchOneNode(slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool { return !t.relayer.canRelayTo(node) }))
+	t.router.searchOneNode(slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool { return !t.router.canRelayTo(node) }))
 }
 
 // searchOneNode prefers the nodes without a recent search, so that stopped validators do not use up the budget.
-func (r *relayer) searchOneNode(nodes []types.NodeID) {
+func (r *router) searchOneNode(nodes []types.NodeID) {
 	now := r.ctx.Elapsed()
 	// A search costs more than the handshake that congestion delays, and would delay the other handshakes.
 	if now < r.search.dialsPendingUntil && r.table.IsCongested() {
@@ -176,7 +176,7 @@ func (r *relayer) searchOneNode(nodes []types.NodeID) {
 	r.searchRelays(target)
 }
 
-func (r *relayer) searchRelays(target types.NodeID) {
+func (r *router) searchRelays(target types.NodeID) {
 	t, now := r.table, r.ctx.Elapsed()
 	site := r.findSite(target)
 	probe := searchProbe{target: target, site: site, isSiteLarge: r.isLargeSite(site)}
@@ -189,13 +189,13 @@ func (r *relayer) searchRelays(target types.NodeID) {
 	for _, node := range r.drawCandidates(site, target) {
 		probe.openProbe, probe.relay = t.newProbe(), t.findPreferred(node).peer
 		r.search.probes = append(r.search.probes, probe)
-		r.sendEnvelope(wire.Peer{Node: target}, wire.KindPresence, t.encodePresence(probe.nonce, 0), probe.relay)
+		r.envelopes.Send(wire.Peer{Node: target}, wire.KindPresence, t.encodePresence(probe.nonce, 0), probe.relay)
 	}
 }
 
 // drawCandidates prefers relays at a third site, and hubs, which need no dial to reach a destination.
 // The last one is from anywhere, because validators state their own sites.
-func (r *relayer) drawCandidates(site Landmark, target types.NodeID) []types.NodeID {
+func (r *router) drawCandidates(site Landmark, target types.NodeID) []types.NodeID {
 	t := r.table
 	candidates := t.listConnectedValidators(func(other *instance) bool {
 		return other.peer.Node != target && !t.isOverdue(other) && !r.ctx.IsBlocked(other.peer.Node)
@@ -241,7 +241,7 @@ func (t *Table) drawByStake(nodes []types.NodeID, count int) []types.NodeID {
 }
 
 // handleAnswer takes a relayed presence, which counts only if it answers an open probe.
-func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
+func (r *router) handleAnswer(relay, origin wire.Peer, answer *presence) {
 	t, target := r.table, r.getRemote(origin.Node)
 	if answer.role == RoleStandby && t.find(origin) != nil {
 		return // A relay that reaches only the connected standby must not hide the primary.
@@ -265,7 +265,7 @@ func (r *relayer) handleAnswer(relay, origin wire.Peer, answer *presence) {
 }
 
 // adoptRelay acts on the answer to probe.
-func (r *relayer) adoptRelay(probe *searchProbe) {
+func (r *router) adoptRelay(probe *searchProbe) {
 	t, now := r.table, r.ctx.Elapsed()
 	if t.isOverdue(t.findPreferred(probe.target)) {
 		relays := &r.getRemote(probe.target).relays

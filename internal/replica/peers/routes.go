@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -39,7 +40,7 @@ type sentMessage struct {
 // While a site is silent, each connection that may lead there is doubted until it has answered
 // a new probe. A single connection that is late may only lead to a full link or core, so bulk
 // data stays on it until it closes.
-func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bool) {
+func (r *router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bool) {
 	if !r.hasRoute(node) || r.table.getStake(node) == 0 || r.table.IsSelf(node) {
 		return nil, false
 	}
@@ -64,9 +65,9 @@ func (r *relayer) findRelays(node types.NodeID) (relays *relaySet, carriesBulk b
 }
 
 // selectRelays draws the relays for one message to node.
-func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
+func (r *router) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 	found, carriesBulk := r.findRelays(node)
-	if found == nil || (isBulk(kind) && !carriesBulk) {
+	if found == nil || (relay.IsBulk(kind) && !carriesBulk) {
 		return nil
 	}
 	t, relays := r.table, slices.Clone(found.peers)
@@ -74,23 +75,23 @@ func (r *relayer) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 	r.ctx.Random().Shuffle(len(relays), func(left, right int) {
 		relays[left], relays[right] = relays[right], relays[left]
 	})
-	if isBulk(kind) {
+	if relay.IsBulk(kind) {
 		return relays[:min(len(relays), 1)]
 	}
 	return relays[:min(len(relays), r.tuning.CopyCount)]
 }
 
 // sendMessage uses the direct path, relays, or both while it is not known which works.
-func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []byte) {
+func (r *router) sendMessage(destination wire.Peer, kind wire.Kind, payload []byte) {
 	t, now := r.table, r.ctx.Elapsed()
 	direct, relays := t.findDirectInstance(destination.Node), r.selectRelays(destination.Node, kind)
 	// Nothing answers bulk data, so only a probe can show that it is lost.
-	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.IsSameSite(destination.Node) && t.IsWideArea())
+	needsProbe := len(relays) > 0 || (relay.IsBulk(kind) && !t.IsSameSite(destination.Node) && t.IsWideArea())
 	if needsProbe && (direct == nil || now-direct.confirmedAt > r.tuning.PathProbeInterval) {
 		t.Probe(destination.Node)
 	}
 	if len(relays) > 0 {
-		r.sendEnvelope(destination, kind, payload, relays...)
+		r.envelopes.Send(destination, kind, payload, relays...)
 	} else {
 		r.dropOldMessages()
 		r.sentMessages = append(r.sentMessages, sentMessage{destination, kind, payload, now})
@@ -100,7 +101,7 @@ func (r *relayer) sendMessage(destination wire.Peer, kind wire.Kind, payload []b
 	}
 }
 
-func (r *relayer) dropOldMessages() {
+func (r *router) dropOldMessages() {
 	for len(r.sentMessages) > 0 && r.ctx.Elapsed()-r.sentMessages[0].sentAt > r.tuning.ResendWindow {
 		r.sentMessages[0] = sentMessage{}
 		r.sentMessages = r.sentMessages[1:]
@@ -108,7 +109,7 @@ func (r *relayer) dropOldMessages() {
 }
 
 // resendMessages relays what may have been lost before a failure was found.
-func (r *relayer) resendMessages() {
+func (r *router) resendMessages() {
 	r.dropOldMessages()
 	r.sentMessages = slices.DeleteFunc(r.sentMessages, func(sent sentMessage) bool {
 		if direct := r.table.find(sent.destination); direct != nil && direct.confirmedAt >= sent.sentAt {
@@ -116,20 +117,20 @@ func (r *relayer) resendMessages() {
 		}
 		relays := r.selectRelays(sent.destination.Node, sent.kind)
 		if len(relays) > 0 {
-			r.sendEnvelope(sent.destination, sent.kind, sent.payload, relays...)
+			r.envelopes.Send(sent.destination, sent.kind, sent.payload, relays...)
 		}
 		return len(relays) > 0
 	})
 }
 
 // hasRoute reports whether node may be reachable through relays.
-func (r *relayer) hasRoute(node types.NodeID) bool {
+func (r *router) hasRoute(node types.NodeID) bool {
 	now, target := r.ctx.Elapsed(), r.remotes[node]
 	return r.siteRelays.isInUse(now) || (target != nil && target.relays.isInUse(now))
 }
 
 // getHealth returns the verdict that relayed probes give on node.
-func (r *relayer) getHealth(node types.NodeID) Health {
+func (r *router) getHealth(node types.NodeID) Health {
 	relays, carriesBulk := r.findRelays(node)
 	switch target := r.remotes[node]; {
 	case relays == nil || target == nil || !target.state.role.CanVote():
@@ -147,7 +148,7 @@ func (r *relayer) getHealth(node types.NodeID) Health {
 
 // IsSilentOnAllPaths reports whether node is silent, and no relay takes bulk data to it.
 func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
-	_, carriesBulk := t.relayer.findRelays(node)
+	_, carriesBulk := t.router.findRelays(node)
 	return t.IsSilent(node) && !carriesBulk
 }
 
@@ -163,13 +164,13 @@ func (t *Table) hasRelayedPrimary(node types.NodeID) bool {
 	if !t.prefersStandby(node) {
 		return false
 	}
-	target := t.relayer.remotes[node]
+	target := t.router.remotes[node]
 	return target != nil && target.state.role == RoleActive && t.find(target.state.peer) == nil && target.relays.isInUse(t.ctx.Elapsed())
 }
 
 // needsRouteToPrimary reports whether node has a connected standby, and no primary that answers through relays.
 func (t *Table) needsRouteToPrimary(node types.NodeID) bool {
-	return t.prefersStandby(node) && (!t.hasRelayedPrimary(node) || t.isOverdue(&t.relayer.remotes[node].state))
+	return t.prefersStandby(node) && (!t.hasRelayedPrimary(node) || t.isOverdue(&t.router.remotes[node].state))
 }
 
 // findDirectInstance is like findPreferred, but returns nil if the messages for node go to a relayed primary.
@@ -183,13 +184,13 @@ func (t *Table) findDirectInstance(node types.NodeID) *instance {
 // FindReachable is like FindPreferred, but also returns an instance that only relays reach.
 func (t *Table) FindReachable(node types.NodeID) (wire.Peer, bool) {
 	if t.hasRelayedPrimary(node) {
-		return t.relayer.remotes[node].state.peer, true
+		return t.router.remotes[node].state.peer, true
 	}
 	if peer, isConnected := t.FindPreferred(node); isConnected {
 		return peer, true
 	}
-	target := t.relayer.remotes[node]
-	if target != nil && target.peer.Instance != anyInstance && t.relayer.hasRoute(node) {
+	target := t.router.remotes[node]
+	if target != nil && target.peer.Instance != relay.AnyInstance && t.router.hasRoute(node) {
 		return target.peer, true
 	}
 	return wire.Peer{}, false

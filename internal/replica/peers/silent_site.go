@@ -8,7 +8,7 @@ import (
 )
 
 // findSite returns the landmark that node last stated on any path.
-func (r *relayer) findSite(node types.NodeID) Landmark {
+func (r *router) findSite(node types.NodeID) Landmark {
 	if direct := r.table.findPreferred(node); direct != nil && direct.landmark != NoLandmark {
 		return direct.landmark
 	}
@@ -19,7 +19,7 @@ func (r *relayer) findSite(node types.NodeID) Landmark {
 }
 
 // isLargeSite keeps a few small validators from posing as an unreachable site.
-func (r *relayer) isLargeSite(site Landmark) bool {
+func (r *router) isLargeSite(site Landmark) bool {
 	var stakes [MaxLandmarks + 1]uint64
 	for _, node := range r.table.byStake {
 		stakes[r.findSite(node)] += r.table.getStake(node)
@@ -29,13 +29,13 @@ func (r *relayer) isLargeSite(site Landmark) bool {
 }
 
 // isSiteSuspected reports whether a cut, and not congestion, may explain an overdue probe from sentAt.
-func (r *relayer) isSiteSuspected(site Landmark, sentAt time.Duration) bool {
+func (r *router) isSiteSuspected(site Landmark, sentAt time.Duration) bool {
 	t := r.table
 	return t.IsWideArea() && !t.IsCongested() && site != t.landmark && r.isLargeSite(site) &&
 		!r.hasHeardSite(site, sentAt+t.TypicalRoundTrip())
 }
 
-func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {
+func (r *router) probeWitnesses(site Landmark, target types.NodeID) []types.NodeID {
 	t := r.table
 	witnesses := slices.DeleteFunc(slices.Clone(r.search.witnesses[site]), func(node types.NodeID) bool {
 		return !t.IsSilent(node)
@@ -51,17 +51,17 @@ func (r *relayer) probeWitnesses(site Landmark, target types.NodeID) []types.Nod
 	return witnesses
 }
 
-func (r *relayer) hasWitnessAnswered(probe *searchProbe) bool {
+func (r *router) hasWitnessAnswered(probe *searchProbe) bool {
 	return slices.ContainsFunc(probe.witnesses, func(node types.NodeID) bool {
 		return r.table.hasAnswered(node, probe.sentAt)
 	})
 }
 
-func (r *relayer) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
+func (r *router) isSiteSilent() bool { return !r.hasWitnessAnswered(&r.search.verdict) }
 
 // showsSilentSite requires a longer silence under congestion, if there are few witnesses, or if
 // those of the last verdict were only late.
-func (r *relayer) showsSilentSite(probe *searchProbe) bool {
+func (r *router) showsSilentSite(probe *searchProbe) bool {
 	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.sentAt < r.tuning.RouteLifetime
 	isDoubtful := wasRefuted || len(probe.witnesses) < r.tuning.WitnessCount || r.table.IsCongested()
 	mayAnswer := func(node types.NodeID) bool { return !r.table.isLost(node) }
@@ -73,7 +73,7 @@ func (r *relayer) showsSilentSite(probe *searchProbe) bool {
 
 // hasHeardSite reports whether more than a few small validators of site have sent a direct
 // presence after since. Congestion delays messages, but only a cut stops all of them.
-func (r *relayer) hasHeardSite(site Landmark, since time.Duration) bool {
+func (r *router) hasHeardSite(site Landmark, since time.Duration) bool {
 	const minHeardStakeDivisor = 16
 	var siteStake, heardStake uint64
 	for _, node := range r.table.byStake {
@@ -89,7 +89,7 @@ func (r *relayer) hasHeardSite(site Landmark, since time.Duration) bool {
 }
 
 // adoptSiteRelay runs once the answers of the witnesses of probe are due.
-func (r *relayer) adoptSiteRelay(probe *searchProbe) {
+func (r *router) adoptSiteRelay(probe *searchProbe) {
 	t, now := r.table, r.ctx.Elapsed()
 	if !t.isOverdue(t.findPreferred(probe.target)) || !r.showsSilentSite(probe) {
 		return

@@ -94,7 +94,7 @@ type Table struct {
 	// maxSkippedView is the highest lastSkippedView that any peer has stated.
 	maxSkippedView types.View
 	failures       [dutyCount]map[types.NodeID]failureRecord
-	relayer        *relayer
+	router         *router
 	suspicion      ownSuspicion
 	listener       Listener
 }
@@ -109,7 +109,7 @@ func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
 	}
-	t.relayer = newRelayer(t, keys)
+	t.router = newRouter(t, keys)
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
 	loop.Handle(ctx, wire.KindForkSuspicion, t.handleSuspicion)
 	return t
@@ -170,7 +170,7 @@ func (t *Table) Add(peer wire.Peer) {
 	t.connected = append(t.connected, added)
 	t.instances[peer.Node] = append(t.instances[peer.Node], added)
 	t.SortInstances(peer.Node)
-	t.relayer.handleConnection(peer.Node)
+	t.router.handleConnection(peer.Node)
 	if t.suspicion.isAnnounced {
 		t.sendSuspicion(peer) // It precedes the height, from which the peer starts to sync.
 	}
@@ -187,7 +187,7 @@ func (t *Table) Remove(peer wire.Peer) {
 	if removed == nil {
 		return
 	}
-	t.relayer.handleDisconnection(removed)
+	t.router.handleDisconnection(removed)
 	isRemoved := func(candidate *instance) bool { return candidate == removed }
 	t.connected, t.answered = slices.DeleteFunc(t.connected, isRemoved), slices.DeleteFunc(t.answered, isRemoved)
 	if t.instances[peer.Node] = slices.DeleteFunc(t.instances[peer.Node], isRemoved); len(t.instances[peer.Node]) == 0 {
@@ -278,7 +278,7 @@ func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 			}
 		})
 	case kind.IsRelayableUnder(t.rules):
-		t.relayer.sendMessage(peer, kind, payload)
+		t.router.sendMessage(peer, kind, payload)
 	default:
 		t.ctx.Send(peer, kind, payload)
 	}

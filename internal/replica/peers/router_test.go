@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -90,9 +91,9 @@ func (s *threeSites) listRecipients(payload string) (recipients types.Bitmap) {
 
 // signEnvelope returns an envelope from validator 0 to 1.
 func (s *threeSites) signEnvelope(sequence uint64, kind wire.Kind, payload []byte) []byte {
-	header := envelopeHeader{origin: s.nodes[0].Peer, destination: s.nodes[1].Peer, sequence: sequence, kind: kind}
-	message := &envelope{envelopeHeader: header, payload: payload}
-	message.signature = s.keys.TransportKeys[0].SignMessage(message.buildSignedMessage(s.keys.GenesisHash))
+	header := relay.Header{Origin: s.nodes[0].Peer, Destination: s.nodes[1].Peer, Sequence: sequence, Kind: kind}
+	message := &relay.Envelope{Header: header, Payload: payload}
+	message.Signature = s.keys.TransportKeys[0].SignMessage(message.BuildSignedMessage(s.keys.GenesisHash))
 	return codec.Encode(message)
 }
 
@@ -193,7 +194,7 @@ func TestSmallValidatorCannotPoseAsAnUnreachableSite(t *testing.T) {
 		s.nodes[1].table.Probe(0)
 		s.RunFor(slot)
 		s.isDropped = func(m *looptest.Message) bool { return m.From.Node == 1 && m.To.Node == 0 }
-		if s.broadcastFor(4); s.nodes[0].table.relayer.siteRelays.expiresAt != 0 {
+		if s.broadcastFor(4); s.nodes[0].table.router.siteRelays.expiresAt != 0 {
 			t.Errorf("one validator with landmark %d started relaying to its whole site", landmark)
 		}
 	}
@@ -202,9 +203,9 @@ func TestSmallValidatorCannotPoseAsAnUnreachableSite(t *testing.T) {
 func TestRelayThatForwardsOnlyProbesLosesNoConsensusMessage(t *testing.T) {
 	s := newThreeSites()
 	s.isDropped = func(m *looptest.Message) bool {
-		var relayed envelope
+		var relayed relay.Envelope
 		isRelayed := m.From.Node == 2 && m.Kind == wire.KindEnvelope && codec.Decode(m.Payload, &relayed) == nil
-		return cutSites(0)(m) || (isRelayed && relayed.kind != wire.KindPresence)
+		return cutSites(0)(m) || (isRelayed && relayed.Kind != wire.KindPresence)
 	}
 	s.broadcastFor(1)
 	s.received = nil
@@ -259,7 +260,7 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 	for range 100 {
 		s.sendEnvelope(0, 2, flood)
 	}
-	s.nodes[3].table.relayer.sendEnvelope(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
+	s.nodes[3].table.router.envelopes.Send(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
 	s.RunFor(3 * siteDelay)
 	destination := s.nodes[1]
 	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 ||
@@ -276,13 +277,13 @@ func TestFaultyDestinationCannotGetAnOriginThrottledByItsRelay(t *testing.T) {
 	s := newThreeSites()
 	origin, faulty, relay := s.nodes[0], s.nodes[1], s.nodes[2]
 	origin.table.Remove(faulty.Peer)
-	faulty.table.relayer.sendEnvelope(origin.Peer, wire.KindShares, []byte("share"), relay.Peer)
+	faulty.table.router.envelopes.Send(origin.Peer, wire.KindShares, []byte("share"), relay.Peer)
 	s.RunFor(3 * siteDelay)
 	batch := make([]byte, 1<<20)
 	for range 80 {
 		origin.table.SendTo(faulty.Peer.Node, wire.KindBatch, batch)
 	}
-	origin.table.relayer.sendEnvelope(s.nodes[4].Peer, wire.KindShares, []byte("share"), relay.Peer)
+	origin.table.router.envelopes.Send(s.nodes[4].Peer, wire.KindShares, []byte("share"), relay.Peer)
 	s.RunFor(3 * siteDelay)
 	if delay := relay.Context.GetThrottleDelay(origin.Peer.Node); delay > 0 {
 		t.Errorf("the relay throttles the correct origin for %v", delay)
@@ -297,10 +298,10 @@ func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 	origin := s.nodes[0].table
 	for range 100 {
 		origin.self.Instance++
-		origin.relayer.sendEnvelope(s.nodes[1].Peer, wire.KindShares, []byte("share"), s.nodes[1].Peer)
+		origin.router.envelopes.Send(s.nodes[1].Peer, wire.KindShares, []byte("share"), s.nodes[1].Peer)
 	}
-	if s.RunFor(slot); len(s.received) != maxReplayWindows {
-		t.Errorf("%d instances were heard, expected %d", len(s.received), maxReplayWindows)
+	if s.RunFor(slot); len(s.received) != relay.MaxReplayWindows {
+		t.Errorf("%d instances were heard, expected %d", len(s.received), relay.MaxReplayWindows)
 	}
 }
 
@@ -309,15 +310,16 @@ func TestIdleInstancesAdmitNewOnesAndKeepTheirReplayWindows(t *testing.T) {
 	origin, destination := s.nodes[0].table, s.nodes[1].Peer
 	firstInstance := origin.self.Instance
 	for range 2 {
-		origin.relayer.getRemote(destination.Node).lastSequence = 0
-		for index := range uint64(2 * maxReplayWindows) {
+		// A new endpoint repeats the sequence numbers.
+		origin.router.envelopes = relay.NewEndpoint(origin.ctx, relayNode{origin}, Keys{Own: s.keys.TransportKeys[0]})
+		for index := range uint64(2 * relay.MaxReplayWindows) {
 			origin.self.Instance = firstInstance + index
-			origin.relayer.sendEnvelope(destination, wire.KindShares, []byte("share"), destination)
+			origin.router.envelopes.Send(destination, wire.KindShares, []byte("share"), destination)
 			s.RunFor(slot)
 		}
 	}
-	if len(s.received) != 2*maxReplayWindows {
-		t.Errorf("%d envelopes were accepted, expected %d", len(s.received), 2*maxReplayWindows)
+	if len(s.received) != 2*relay.MaxReplayWindows {
+		t.Errorf("%d envelopes were accepted, expected %d", len(s.received), 2*relay.MaxReplayWindows)
 	}
 }
 
@@ -374,9 +376,9 @@ func TestRelayedPrimaryThatAnswersNeedsNoFurtherSearch(t *testing.T) {
 	primary.table.Remove(validator.Peer)
 	countSearches := func() (searchCount int) {
 		for range 16 {
-			previous := validator.table.relayer.getRemote(1).nextSearchAt
+			previous := validator.table.router.getRemote(1).nextSearchAt
 			validator.table.Probe(1)
-			if network.RunFor(slot); validator.table.relayer.getRemote(1).nextSearchAt != previous {
+			if network.RunFor(slot); validator.table.router.getRemote(1).nextSearchAt != previous {
 				searchCount++
 			}
 		}
