@@ -83,6 +83,7 @@ type ReplicaStatus struct {
 
 	PeerCount int `json:"peer_count"`
 	// ConnectedStakeRatio is the share of stake, from 0 to 1, of this node and its connected peers.
+	// Without a full mesh, it includes the validators that vote, or an estimate of those that it could reach.
 	ConnectedStakeRatio float64 `json:"connected_stake_ratio"`
 	// IsWideArea says that a quorum needs validators at other sites, and IsIsolated that none of those answers.
 	IsWideArea bool `json:"wide_area,omitzero"`

@@ -59,6 +59,7 @@ func (t *Table) ExpireConnections() {
 		}
 	}
 	if !t.Demand.IsSparse() {
+		t.fullMeshAt = now
 		return
 	}
 	for _, other := range slices.Clone(t.connected) {
@@ -67,7 +68,7 @@ func (t *Table) ExpireConnections() {
 		switch isNeeded := t.Demand.IsNeeded(other.peer.Node) || other.delivery.PendingBytes > 0; {
 		case isNeeded && !other.isProbed && now-max(other.confirmedAt, other.addedAt) >= probeInterval:
 			t.sendProbe(other)
-		case !isNeeded && now-max(other.heardAt, other.addedAt) >= lifetime:
+		case !isNeeded && now-max(other.heardAt, other.addedAt, t.fullMeshAt) >= lifetime:
 			t.closeInstance(other)
 		}
 	}

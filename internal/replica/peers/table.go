@@ -81,6 +81,8 @@ type Table struct {
 	set             *types.ValidatorSet
 	byStake         []types.NodeID
 	coverage
+	// fullMeshAt is when the graph was last complete. Until then, no peer had to show that it needs its connection.
+	fullMeshAt time.Duration
 	// heldMessages wait for dials.
 	heldMessages map[types.NodeID][]heldMessage
 	// instances lists each node's preferred instance first.

@@ -41,8 +41,9 @@ func (b bitset) countCommon(other bitset) (count int) {
 // removeCommon removes from b the index that has rank, from 0, among those that other has too, and returns it.
 func (b bitset) removeCommon(other bitset, rank int) types.NodeID {
 	index := 0
-	for count := 0; ; index++ {
-		if count = bits.OnesCount64(b[index] & other[index]); rank < count {
+	for ; ; index++ {
+		count := bits.OnesCount64(b[index] & other[index])
+		if rank < count {
 			break
 		}
 		rank -= count
