@@ -53,10 +53,14 @@ func TestTimeoutThatCrossesTheViewsProofGetsNoSecondCopy(t *testing.T) {
 	s.RunFor(sim.ReactionTime)
 	view := s.Hosts[0].View()
 	leader, copyCounts := s.FindLeader(view), map[*sim.Host]int{}
+	var collector *sim.Host
 	s.Drop(func(m *sim.Message) bool {
 		var status protocol.Status
 		if m.Kind == wire.KindStatus && codec.Decode(m.Payload, &status) == nil && status.GetView() == view+1 {
-			copyCounts[m.To]++
+			// The timeouts go to the collector. Any other validator sends its proofs to a random peer in each slot.
+			if collector = cmp.Or(collector, m.From); m.From == collector {
+				copyCounts[m.To]++
+			}
 		}
 		return false
 	})
