@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -22,6 +23,8 @@ const (
 	maxBodyBytesPerPolicy = 64 << 20
 	// A body is exempt up to maxUnchargedBytes, which holds a few transfers.
 	maxUnchargedBytes = 2 << 10
+	// maxSmallAnswerBytes is the buffer of an HTTP/2 response, which holds a few outcomes with their proofs.
+	maxSmallAnswerBytes = 4 << 10
 )
 
 var (
@@ -99,6 +102,9 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	}
 	b.exchange.monitor.beginWait(b.exchange, b, 0)
 	defer b.exchange.monitor.endWait(b.exchange)
+	if b.exchange.request.ProtoMajor == 2 {
+		defer time.AfterFunc(readTimeout, b.exchange.expireRead).Stop()
+	}
 	if 0 <= declaredBytes && declaredBytes <= maxUnchargedBytes {
 		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
 		b.exchange.chargeBody(declaredBytes)
@@ -199,6 +205,9 @@ func (s *Server) writeJSON(w http.ResponseWriter, response any) error {
 	}
 	w.Header().Set("Content-Type", mediaTypeJSON)
 	w.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
+	if e, isExchange := w.(*exchange); isExchange {
+		e.isSmallAnswer = isSubmitted && buffer.Len() <= maxSmallAnswerBytes
+	}
 	_, _ = w.Write(buffer.Bytes()) // A write fails only if the client is gone.
 	return nil
 }

@@ -39,6 +39,7 @@ type limitedListener struct {
 	limit     int64
 	openCount atomic.Int64
 	budget    memoryBudget
+	streams   streamCounts
 	// tlsConfig may be nil.
 	tlsConfig *tls.Config
 	// spares is a ring that belongs to the goroutine of Accept.
@@ -106,9 +107,12 @@ type connection struct {
 	acceptTime             time.Time
 	isAuthorized, isClosed atomic.Bool
 	plaintext              *plaintextConnection
+	reader                 pacedReader
 	usageMutex             sync.Mutex
 	usage                  memoryUsage
 }
+
+func (c *connection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 func (c *connection) isOpenAndUnauthorized() bool {
 	return !c.isClosed.Load() && !c.isAuthorized.Load()

@@ -28,6 +28,8 @@ type exchange struct {
 	creditEnd atomic.Int64
 	// hasBufferedData is set if net/http may hold bytes of the response.
 	hasBufferedData bool
+	// isSmallAnswer is set if the whole response fits in the memory that its stream is charged for.
+	isSmallAnswer bool
 	// chargedBytes is the request's part of its connection's memory.
 	chargedBytes  int64
 	hasUnreadBody bool
@@ -114,7 +116,7 @@ func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
 	e.hasBufferedData = true
 	e.discardBody()
 	for chunk := range slices.Chunk(data, progressBytes) {
-		if writtenBytes > 0 {
+		if writtenBytes > 0 || (e.request.ProtoMajor == 2 && !e.isSmallAnswer) {
 			e.extendDeadline()
 		}
 		count, err := e.ResponseWriter.Write(chunk)
@@ -146,9 +148,10 @@ func (e *exchange) FlushError() error {
 }
 
 // flushStream sends the rest of an HTTP/2 response, for which net/http would otherwise wait after
-// the handler has returned, outside every limit. Under HTTP/1.1 the limit of connections bounds that.
+// the handler has returned. Under HTTP/1.1 the limit of connections bounds that. A small answer is
+// left to net/http, which then ends the stream in the same frame.
 func (e *exchange) flushStream() {
-	if e.request.ProtoMajor == 2 && e.hasBufferedData {
+	if e.request.ProtoMajor == 2 && e.hasBufferedData && !e.isSmallAnswer {
 		_ = e.FlushError() // It fails only if the client is gone.
 	}
 }
@@ -163,20 +166,28 @@ func (e *exchange) finish() {
 // abort makes the request's reads and writes fail. That takes a frame under HTTP/2, which a client that does
 // not read its socket never gets, so the connection is closed if the request has not finished after stallTimeout.
 func (e *exchange) abort() {
-	runUnlessFinished := func(action func()) {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		if !e.isFinished {
-			action()
-		}
-	}
-	runUnlessFinished(func() {
+	e.runUnlessFinished(func() {
 		e.isAborted = true
 		controller, past := http.NewResponseController(e.ResponseWriter), time.Unix(1, 0)
 		// These fail only for a closed connection.
 		_, _ = controller.SetReadDeadline(past), controller.SetWriteDeadline(past)
 	})
-	time.AfterFunc(stallTimeout, func() { runUnlessFinished(e.closeConnection) })
+	time.AfterFunc(stallTimeout, func() { e.runUnlessFinished(e.closeConnection) })
+}
+
+// expireRead fails the reads of the body.
+func (e *exchange) expireRead() {
+	e.runUnlessFinished(func() {
+		_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(time.Unix(1, 0)) // It fails only for a closed connection.
+	})
+}
+
+func (e *exchange) runUnlessFinished(action func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isFinished {
+		action()
+	}
 }
 
 func (e *exchange) closeConnection() {

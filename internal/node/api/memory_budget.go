@@ -12,10 +12,13 @@ const maxClientMemoryBytes = 640 << 20
 
 // These estimates cover stacks and the buffers of net/http. journal/connections-exhausted-memory.md has the measurements.
 const (
-	connectionBytes = 64 << 10
-	streamBytes     = 4 << 10
-	handlerBytes    = 8 << 10
-	trailerBytes    = 64 << 10
+	connectionBytes = 44 << 10
+	// http2ConnectionBytes are in addition.
+	http2ConnectionBytes = 20 << 10
+	// streamBytes include a response of maxSmallAnswerBytes, which the library may hold after its handler has returned.
+	streamBytes  = 8 << 10
+	handlerBytes = 4 << 10
+	trailerBytes = 64 << 10
 	// bufferGrowthFactor covers the spare capacity of a buffer that grows with its data.
 	bufferGrowthFactor = 2
 )

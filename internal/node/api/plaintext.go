@@ -35,6 +35,12 @@ type plaintextConnection struct {
 	// currentRecordBytes is what TLS has read from the socket during the current Read.
 	currentRecordBytes, maxRecordBytes int64
 
+	// streamCount is the number of open HTTP/2 streams.
+	streamCount atomic.Int64
+	// expectsData is set if the last HTTP/2 frame, such as a response's header, left its stream open without any data.
+	expectsData atomic.Bool
+	writer      coalescingWriter
+
 	// unreadBodyCount counts the HTTP/2 streams whose handlers have not finished their bodies. Meanwhile, all input
 	// that no handler has read counts as unreadBytes, up to the limit of flow control.
 	unreadMutex                  sync.Mutex
@@ -43,11 +49,28 @@ type plaintextConnection struct {
 
 // newPlaintextConnection returns socket with TLS, unless config is nil. The first Read makes the handshake.
 func newPlaintextConnection(socket *connection, config *tls.Config) *plaintextConnection {
-	socket.plaintext = &plaintextConnection{Conn: socket, socket: socket}
+	p := &plaintextConnection{Conn: socket, socket: socket}
 	if config != nil {
-		socket.plaintext.Conn = tls.Server(recordReader{socket}, config)
+		p.Conn = tls.Server(recordReader{socket}, config)
 	}
-	return socket.plaintext
+	socket.plaintext, socket.reader, p.writer.connection = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced}, p.Conn
+	return p
+}
+
+func (p *plaintextConnection) isBusy() bool { return p.streamCount.Load() >= minBusyStreams }
+
+func (p *plaintextConnection) isPaced() bool {
+	return p.isBusy() && p.socket.listener.streams.all.Load() >= minPacedStreams
+}
+
+func (p *plaintextConnection) Write(data []byte) (int, error) {
+	if !p.isHTTP2.Load() {
+		return p.Conn.Write(data)
+	}
+	if err := p.writer.write(data, p.isBusy() || p.expectsData.Load()); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // recordReader charges the buffers of TLS, which keep the size of the largest record or handshake message.

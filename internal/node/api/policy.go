@@ -97,7 +97,7 @@ func (s *Server) newPolicies() policies {
 
 // serveWithPolicy calls serve if the node's state and the policy's limit allow it.
 func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
-	w.Header().Set(apitypes.GenesisHashHeader, s.genesisHash.String())
+	w.Header()[apitypes.GenesisHashHeader] = s.genesisHashValues
 	err := checkParameters(p, r)
 	if err == nil && !p.isServedInRecovery {
 		err = s.checkClientVersion(r)

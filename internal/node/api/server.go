@@ -79,6 +79,8 @@ type Config struct {
 type Server struct {
 	config      Config
 	genesisHash types.Hash
+	// genesisHashValues is the value of a header. net/http does not change it.
+	genesisHashValues []string
 	// cursorSuffix ends every entry cursor.
 	cursorSuffix string
 	handler      http.Handler
@@ -116,6 +118,7 @@ func New(config Config) (*Server, error) {
 		readWorkers:  limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
 		longProofs:   limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
+	s.genesisHashValues = []string{s.genesisHash.String()}
 	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()
 	s.feedChunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.
 	s.registerRoutes()
@@ -125,12 +128,21 @@ func New(config Config) (*Server, error) {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	growStack()
 	if !s.activeHandlers.TryRLock() {
 		s.writeProblem(w, context.Canceled)
 		return
 	}
 	defer s.activeHandlers.RUnlock()
 	s.serveExchange(w, r, s.handler)
+}
+
+// growStack gives a new goroutine the 8 KiB that a request needs, while its stack is still cheap to copy.
+//
+//go:noinline
+func growStack() {
+	var frame [5 << 10]byte
+	runtime.KeepAlive(&frame)
 }
 
 // Serve serves listener until ctx ends, and closes it. When it returns, no
@@ -174,7 +186,7 @@ func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	return &http.Server{
 		Handler: s, Protocols: protocols,
 		ConnState:         recordConnectionState,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes, WriteByteTimeout: writeTimeout},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxFrameBytes},
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       addConnection,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),

@@ -25,20 +25,19 @@ type streamLimiter struct {
 	http2.WriteScheduler
 	connection *connection
 	counts     *streamCounts
-	openCount  int
 	// Stream IDs ascend, and a connection stays authorized.
 	lastUnauthorizedID uint32
 }
 
 func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOptions) {
 	l.WriteScheduler.OpenStream(streamID, options)
-	l.openCount++
+	openCount := l.connection.plaintext.streamCount.Add(1)
 	l.connection.changeUsage(streamBytes, 1)
 	l.connection.plaintext.changeUnreadInput(1, 0)
-	isBeyondLimit := l.counts.all.Add(1) > maxOpenStreams && l.openCount > maxUnauthorizedRequests
+	isBeyondLimit := l.counts.all.Add(1) > maxOpenStreams && openCount > maxUnauthorizedRequests
 	if !l.connection.isAuthorized.Load() {
 		l.lastUnauthorizedID = streamID
-		if l.counts.unauthorized.Add(1) > maxUnauthorizedStreams && l.openCount > 1 {
+		if l.counts.unauthorized.Add(1) > maxUnauthorizedStreams && openCount > 1 {
 			// The handler of an earlier stream may be about to accept the token.
 			l.connection.closeUnlessAuthorized(time.Now().Add(stallTimeout))
 		}
@@ -50,30 +49,44 @@ func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOpti
 
 func (l *streamLimiter) CloseStream(streamID uint32) {
 	l.WriteScheduler.CloseStream(streamID)
-	l.openCount--
+	l.connection.plaintext.streamCount.Add(-1)
+	l.connection.plaintext.expectsData.Store(false)
 	l.connection.changeUsage(-streamBytes, -1)
 	if l.counts.all.Add(-1); streamID <= l.lastUnauthorizedID {
 		l.counts.unauthorized.Add(-1)
 	}
 }
 
+func (l *streamLimiter) Pop() (http2.FrameWriteRequest, bool) {
+	frame, isReady := l.WriteScheduler.Pop()
+	if isReady {
+		l.connection.plaintext.expectsData.Store(frame.StreamID() != 0 && frame.DataSize() == 0)
+	}
+	return frame, isReady
+}
+
 // configureHTTP2 gives each HTTP/2 connection of server a streamLimiter. The library's own hooks
 // do not tell a scheduler its connection.
 func configureHTTP2(server *http.Server) error {
-	template, counts := &http2.Server{MaxUploadBufferPerConnection: connectionWindowBytes}, new(streamCounts)
+	template := &http2.Server{MaxUploadBufferPerConnection: connectionWindowBytes}
 	if err := http2.ConfigureServer(server, template); err != nil {
 		return err
+	}
+	// The library would keep two timers for each waiting request. An exchange sets its own deadlines.
+	base := &http.Server{
+		HTTP2: server.HTTP2, ConnState: server.ConnState, ErrorLog: server.ErrorLog, MaxHeaderBytes: server.MaxHeaderBytes,
 	}
 	for protocol := range server.TLSNextProto {
 		server.TLSNextProto[protocol] = func(_ *http.Server, _ *tls.Conn, handler http.Handler) {
 			ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 			accepted, own := getConnection(ctx), *template
 			own.NewWriteScheduler = func() http2.WriteScheduler {
-				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts}
+				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: &accepted.listener.streams}
 			}
 			accepted.plaintext.isHTTP2.Store(true)
+			accepted.chargeMemory(http2ConnectionBytes)
 			_ = accepted.SetDeadline(time.Time{}) // It fails only for a closed connection.
-			own.ServeConn(accepted.plaintext, &http2.ServeConnOpts{Context: ctx, BaseConfig: server, Handler: handler, SawClientPreface: true})
+			own.ServeConn(accepted.plaintext, &http2.ServeConnOpts{Context: ctx, BaseConfig: base, Handler: handler, SawClientPreface: true})
 		}
 	}
 	return nil

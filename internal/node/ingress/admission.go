@@ -37,7 +37,9 @@ func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Durat
 		err = <-s.admitted
 	}
 	if err == nil {
+		in.waitingCount.Add(1)
 		err = in.waitForAnswers(ctx, s, time.Now().Add(wait))
+		in.waitingCount.Add(-1)
 	}
 	if err != nil {
 		return nil, err

@@ -94,6 +94,8 @@ type Ingress struct {
 	pending       *pendingTable
 	finalized     chan *ledger.Finalized
 	tipReceivedAt atomic.Pointer[time.Time]
+	// waitingCount is the number of submissions that wait for finality.
+	waitingCount atomic.Int64
 	// hasRemoteIDs tells that the last probe of the archive and the peers succeeded.
 	hasRemoteIDs atomic.Bool
 	// finalityProofs maps heights to JSON.
@@ -122,9 +124,17 @@ func (in *Ingress) describeBlock(height, slot uint64) apitypes.AtBlock {
 // HandleFinalized queues a block that history has published. It never blocks.
 func (in *Ingress) HandleFinalized(finalized *ledger.Finalized) {
 	in.tipReceivedAt.Store(new(in.config.Now()))
-	select {
-	case in.finalized <- finalized:
-	default:
+	for {
+		select {
+		case in.finalized <- finalized:
+			return
+		default:
+		}
+		// Only a block wakes the waiting requests, so the latest one is never dropped.
+		select {
+		case <-in.finalized:
+		default:
+		}
 	}
 }
 

@@ -96,7 +96,7 @@ func newPendingTable(at apitypes.AtBlock, capacityFactor int) *pendingTable {
 }
 
 // applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
-func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) []chan struct{} {
+func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlock) []*cohort {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if at.Height <= t.at.Height {
@@ -193,9 +193,9 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 	return true
 }
 
-// collect copies final statuses into the submission. It returns a channel that
-// the next block closes, or nil if waiting cannot resolve anything more or the admission must be repeated.
-func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struct{} {
+// collectOutcomes copies final statuses into the submission. It returns a channel that
+// the next block or deadline closes, or nil if waiting cannot resolve anything more or the admission must be repeated.
+func (t *pendingTable) collectOutcomes(s *submission, waiters *waiterQueue, deadline time.Time) <-chan struct{} {
 	isWaiting := false
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -216,21 +216,17 @@ func (t *pendingTable) collect(s *submission, waiters *waiterQueue) <-chan struc
 			isWaiting = true
 		}
 	}
-	if !isWaiting || s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks {
+	if !isWaiting || s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks || !time.Now().Before(deadline) {
 		return nil
 	}
-	return waiters.addWaiter()
+	return waiters.addWaiter(deadline)
 }
 
-// waitForOutcomes collects statuses until collect returns nil, timeout has passed or ctx ends.
-func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, timeout time.Duration) {
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	for blockApplied := t.collect(s, &t.waiters); blockApplied != nil; blockApplied = t.collect(s, &t.earlierWaiters) {
+// waitForOutcomes collects statuses until collectOutcomes returns nil or ctx ends.
+func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, deadline time.Time) {
+	for woken := t.collectOutcomes(s, &t.waiters, deadline); woken != nil; woken = t.collectOutcomes(s, &t.earlierWaiters, deadline) {
 		select {
-		case <-blockApplied:
-		case <-timer.C:
-			return
+		case <-woken:
 		case <-ctx.Done():
 			return
 		}

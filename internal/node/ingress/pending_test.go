@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,7 +40,7 @@ func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 		startWaiting := func() (*pendingID, chan struct{}) {
 			entry, finished := new(pendingID), make(chan struct{}, 1)
 			go func() {
-				table.waitForOutcomes(t.Context(), &submission{items: []item{{transaction: new(transaction), pending: entry}}}, time.Minute)
+				table.waitForOutcomes(t.Context(), &submission{items: []item{{transaction: new(transaction), pending: entry}}}, time.Now().Add(time.Minute))
 				finished <- struct{}{}
 			}()
 			synctest.Wait()
@@ -56,4 +57,38 @@ func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 			t.Fatal("the first cohort is not exactly the older request")
 		}
 	})
+}
+
+func TestWaitersWakeSoonAfterTheirOwnDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newPendingTable(client.AtBlock{}, 1)
+		var group sync.WaitGroup
+		for index := range 1000 {
+			deadline := time.Now().Add([]time.Duration{time.Second, time.Second, 20 * time.Millisecond, time.Minute}[index%4])
+			group.Go(func() {
+				s := &submission{items: []item{{transaction: new(transaction), pending: new(pendingID)}}}
+				table.waitForOutcomes(t.Context(), s, deadline)
+				if delay := time.Since(deadline); delay < 0 || delay > 2*maxDeadlineDelay {
+					t.Errorf("waiter %d woke %v after its deadline, expected 0 to %v", index, delay, 2*maxDeadlineDelay)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		group.Wait()
+	})
+}
+
+func TestFullBlockQueueKeepsTheLatestBlock(t *testing.T) {
+	in := &Ingress{config: Config{Now: time.Now}, finalized: make(chan *ledger.Finalized, maxQueuedBlocks)}
+	var expected, actual *ledger.Finalized
+	for range maxQueuedBlocks + 1 {
+		expected = new(ledger.Finalized)
+		in.HandleFinalized(expected)
+	}
+	for len(in.finalized) > 0 {
+		actual = <-in.finalized
+	}
+	if actual != expected {
+		t.Fatal("the queue has dropped the latest block, so its transfers stay pending until another one")
+	}
 }

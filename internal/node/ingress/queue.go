@@ -18,9 +18,11 @@ const (
 	maxQueueDelay = time.Second
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
 	maxGroupItems = 1000
-	// groupInterval separates the starts of groups unless they are full. At
-	// 8,000 requests/s, 32 then share one signature batch, ID check and loop event.
-	groupInterval = 4 * time.Millisecond
+	// groupInterval separates the starts of groups unless they are full. A group shares one signature batch, ID check
+	// and loop event. busyGroupInterval applies while minBusyWaiters wait, and gives 8,000 requests/s groups of 160.
+	groupInterval     = 4 * time.Millisecond
+	busyGroupInterval = 20 * time.Millisecond
+	minBusyWaiters    = 1024
 	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
 	// peers, so the next group's admission starts.
 	maxAdmissionWait = 20 * time.Millisecond
@@ -153,7 +155,9 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 			defer time.AfterFunc(maxAdmissionWait, release).Stop()
 			in.admitGroup(ctx, submissions)
 		})
-		if !hasMore {
+		if !hasMore && in.waitingCount.Load() >= minBusyWaiters {
+			time.Sleep(busyGroupInterval)
+		} else if !hasMore {
 			time.Sleep(groupInterval)
 		}
 	}

@@ -15,8 +15,8 @@ const maxUncheckedBlocks = 4
 // The pending table follows only accepted IDs, so the admission is repeated for the other answers.
 func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline time.Time) error {
 	for s.hasTrackedItem() {
-		in.pending.waitForOutcomes(ctx, s, time.Until(deadline))
-		if s.at.Height == s.checkedHeight {
+		in.pending.waitForOutcomes(ctx, s, deadline)
+		if s.at.Height == s.checkedHeight || s.hasOnlyOutcomes() {
 			return nil
 		}
 		if hasReopened := in.reopenInvalidTransactions(s); hasReopened || s.hasMissedBlocks || s.hasUntrackedAnswer() || in.listStalledItems(s) != nil {
@@ -111,4 +111,14 @@ func (s *submission) hasTrackedItem() bool {
 func (s *submission) hasUntrackedAnswer() bool {
 	return s.hasStateRefusal() ||
 		slices.ContainsFunc(s.items, func(i item) bool { return i.transaction.problem == nil && i.block == nil && i.pending == nil })
+}
+
+// hasOnlyOutcomes reports whether each transaction is accepted and has all its outcomes, which no block changes.
+func (s *submission) hasOnlyOutcomes() bool {
+	for index := range s.items {
+		if item := &s.items[index]; item.block == nil || item.transaction.problem != nil {
+			return false
+		}
+	}
+	return true
 }

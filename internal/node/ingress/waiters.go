@@ -2,44 +2,69 @@ package ingress
 
 import (
 	"runtime"
+	"slices"
 	"sync"
+	"time"
 )
 
-// waitersPerCohort is well below the 256 goroutines of a processor's run queue, beyond
-// which Go's scheduler runs them out of order.
-const waitersPerCohort = 32
+const (
+	// waitersPerCohort is well below the 256 goroutines of a processor's run queue, beyond
+	// which Go's scheduler runs them out of order.
+	waitersPerCohort = 32
+	// maxDeadlineDelay is how long after its deadline the first waiter of a cohort wakes.
+	maxDeadlineDelay = 5 * time.Millisecond
+)
 
-// waiterQueue holds, in order of arrival, the requests that wait for the next block.
-// The waiters of one cohort share a channel.
-type waiterQueue struct {
-	mutex       sync.Mutex
-	cohorts     []chan struct{}
+// cohort is consecutive waiters with nearly the same deadline. They share a channel and a timer.
+type cohort struct {
+	woken       chan struct{}
+	timer       *time.Timer
+	wakeTime    time.Time
 	waiterCount int
 }
 
-// addWaiter returns a channel that is closed after the next block.
-func (q *waiterQueue) addWaiter() <-chan struct{} {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.waiterCount%waitersPerCohort == 0 {
-		q.cohorts = append(q.cohorts, make(chan struct{}))
-	}
-	q.waiterCount++
-	return q.cohorts[len(q.cohorts)-1]
+// waiterQueue holds, in order of arrival, the requests that wait for the next block.
+type waiterQueue struct {
+	mutex   sync.Mutex
+	cohorts []*cohort
 }
 
-func (q *waiterQueue) takeCohorts() (cohorts []chan struct{}) {
+// addWaiter returns a channel that is closed after the next block, or after deadline.
+func (q *waiterQueue) addWaiter(deadline time.Time) <-chan struct{} {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	cohorts, q.cohorts, q.waiterCount = q.cohorts, nil, 0
+	if count := len(q.cohorts); count > 0 {
+		last := q.cohorts[count-1]
+		if delay := last.wakeTime.Sub(deadline); last.waiterCount < waitersPerCohort && 0 <= delay && delay <= maxDeadlineDelay*2 {
+			last.waiterCount++
+			return last.woken
+		}
+	}
+	if len(q.cohorts) == cap(q.cohorts) {
+		now := time.Now() // Without blocks, nothing else removes cohorts.
+		q.cohorts = slices.DeleteFunc(q.cohorts, func(other *cohort) bool { return other.wakeTime.Before(now) })
+		q.cohorts = slices.Grow(q.cohorts, len(q.cohorts))
+	}
+	added := &cohort{woken: make(chan struct{}), wakeTime: deadline.Add(maxDeadlineDelay), waiterCount: 1}
+	added.timer = time.AfterFunc(time.Until(added.wakeTime), func() { close(added.woken) })
+	q.cohorts = append(q.cohorts, added)
+	return added.woken
+}
+
+func (q *waiterQueue) takeCohorts() (cohorts []*cohort) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	cohorts, q.cohorts = q.cohorts, nil
 	return cohorts
 }
 
 // wakeCohorts wakes the oldest requests first, so the time to write a block's responses
 // adds to the shortest waits. It yields, so consensus never queues behind all of them.
-func wakeCohorts(cohorts []chan struct{}) {
-	for _, cohort := range cohorts {
-		close(cohort)
-		runtime.Gosched()
+func wakeCohorts(cohorts []*cohort) {
+	for _, next := range cohorts {
+		if next.timer.Stop() {
+			close(next.woken)
+			runtime.Gosched()
+		}
 	}
 }

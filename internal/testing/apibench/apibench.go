@@ -40,6 +40,8 @@ type Config struct {
 	// ClientCount programs with their own connections send the measured requests in rotation.
 	ClientCount           int
 	UsesHTTP1, UsesStream bool
+	// MaxConnectionCount, unless 0, bounds the HTTP/1.1 connections of those clients together.
+	MaxConnectionCount int
 	// FloodRate is the number of transfers per second that one other member offers.
 	FloodRate, FloodTransfersPerTransaction int
 	SubscriberCount, ReaderCount            int
@@ -50,8 +52,8 @@ func (c *Config) Validate() error {
 	if min(c.Rate, c.ClientCount, c.TransfersPerRequest, c.FloodTransfersPerTransaction) < 1 || c.Duration < time.Second {
 		return errors.New("the rate, the client count and the transfer counts must be positive, and the duration at least 1s")
 	}
-	if min(c.FloodRate, c.SubscriberCount, c.ReaderCount) < 0 || c.Warmup < 0 {
-		return errors.New("the flood rate, the subscriber and reader counts and the warm-up must not be negative")
+	if min(c.FloodRate, c.SubscriberCount, c.ReaderCount, c.MaxConnectionCount) < 0 || c.Warmup < 0 {
+		return errors.New("the flood rate, the subscriber, reader and connection counts and the warm-up must not be negative")
 	}
 	if c.FloodTransfersPerTransaction > floodTransfersPerRequest {
 		return fmt.Errorf("a flood transaction has %d transfers, the limit is %d", c.FloodTransfersPerTransaction, floodTransfersPerRequest)

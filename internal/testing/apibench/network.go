@@ -126,6 +126,7 @@ func (b *benchmark) newTransport() *http.Transport {
 	return &http.Transport{
 		TLSClientConfig:   &tls.Config{RootCAs: b.clientConfig.RootCAs, ClientSessionCache: tls.NewLRUClientSessionCache(1)},
 		ForceAttemptHTTP2: !b.UsesHTTP1, MaxIdleConnsPerHost: maxIdleConnections,
+		MaxConnsPerHost: b.MaxConnectionCount / b.ClientCount,
 	}
 }
 

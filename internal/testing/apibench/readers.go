@@ -73,7 +73,7 @@ func countTransfers(events io.Reader) (count int) {
 	scanner := bufio.NewScanner(events)
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
 	for scanner.Scan() {
-		if bytes.Contains(scanner.Bytes(), []byte(`"id":"payment-`)) {
+		if line := scanner.Bytes(); bytes.Contains(line, []byte(`"kind":"transfer"`)) && !bytes.Contains(line, []byte(`"flood-`)) {
 			count++
 		}
 	}

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
+
+	"github.com/google/uuid"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
@@ -65,7 +66,7 @@ func (s *sender) sendAll(ctx context.Context) {
 		for index := range transfers {
 			transferCount++
 			from, to := s.accounts[zipf.Uint64()], s.accounts[zipf.Uint64()]
-			transfers[index] = types.Transfer{ID: "payment-" + strconv.Itoa(transferCount), From: from, To: to, Amount: 1 + random.Uint64N(maxAmount)}
+			transfers[index] = types.Transfer{ID: uuid.NewString(), From: from, To: to, Amount: 1 + random.Uint64N(maxAmount)}
 		}
 		if index := transferCount / s.TransfersPerRequest % len(s.clients); s.UsesStream {
 			requests.Go(func() { s.streamTransfer(streams[index], scheduled, transfers) })

@@ -34,6 +34,7 @@ func newBenchAPICommand() *cobra.Command {
 	flags.IntVar(&config.ClientCount, "clients", 16, "clients that share the measured transfers")
 	flags.BoolVar(&config.UsesStream, "stream", false, "send each transfer through the client's SubmitStream")
 	flags.BoolVar(&config.UsesHTTP1, "http1", false, "use HTTP/1.1, with one connection per waiting request")
+	flags.IntVar(&config.MaxConnectionCount, "max-connections", 0, "limit of all clients' HTTP/1.1 pools (default none)")
 	flags.IntVar(&config.FloodRate, "flood-rate", 0, "transfers per second that one other member offers, in requests of 1,000")
 	flags.IntVar(&config.FloodTransfersPerTransaction, "flood-transfers-per-transaction", 1000, "flood transfers under one signature")
 	flags.IntVar(&config.SubscriberCount, "subscribers", 0, "subscribers to all entries")
