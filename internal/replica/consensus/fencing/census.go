@@ -79,9 +79,9 @@ func (c *Census) CanCompleteAny() bool {
 }
 
 // A validator can claim to be registered and not approve. So after failed views, a leader prefers the kinds that
-// need fewer registered signers. The first view of an era always fails.
+// need fewer registered signers. A majority permit costs little more, and any ordinary quorum completes it.
 const (
-	failedViewsBeforeMajority    = 2
+	failedViewsBeforeMajority    = 1
 	failedViewsBeforeMassRestart = 4
 )
 

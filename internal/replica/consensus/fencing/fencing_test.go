@@ -90,8 +90,8 @@ func TestLeaderChoosesTheFirstKindThatItCanComplete(t *testing.T) {
 		kind            types.PermitKind
 		isPossible      bool
 	}{
-		{[]uint64{67, 31, 1, 1}, 1, types.PermitOrdinary, true},
-		{[]uint64{67, 31, 1, 1}, 2, types.PermitMajority, true},
+		{[]uint64{67, 31, 1, 1}, 0, types.PermitOrdinary, true},
+		{[]uint64{67, 31, 1, 1}, 1, types.PermitMajority, true},
 		{[]uint64{51, 1, 15, 33}, 0, types.PermitMajority, true},
 		{[]uint64{50, 45, 1, 4}, 0, types.PermitMassRestart, true},
 		{[]uint64{50, 44, 5, 1}, 0, types.PermitMajority, false},
