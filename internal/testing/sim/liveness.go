@@ -177,9 +177,12 @@ func updateStartTimes[K comparable](startTimes map[K]time.Duration, conditions m
 	}
 }
 
-// listLinkedKeys returns the own key, and those to which the process has been connected from before since.
-func (p *process) listLinkedKeys(since time.Duration) types.Bitmap {
-	keys := types.NewBitmap(p.host.Node)
+// listLinkedKeys returns the keys to which the process has been connected from before since. That includes the own
+// one, unless another host votes for it.
+func (p *process) listLinkedKeys(since time.Duration) (keys types.Bitmap) {
+	if !p.host.isPassiveInstance() {
+		keys.Add(p.host.Node)
+	}
 	for key, linkedAt := range p.linkedAt {
 		if linkedAt < since {
 			keys.Add(key)
@@ -198,7 +201,9 @@ func (c *Cluster) hasConnectedQuorum(since time.Duration, requiredHosts ...*Host
 func (c *Cluster) hasClique(since time.Duration, condition eraCondition, requiredHosts ...*Host) bool {
 	var required types.Bitmap
 	for _, h := range requiredHosts {
-		required.Add(h.Node)
+		if !h.isPassiveInstance() {
+			required.Add(h.Node)
+		}
 	}
 	isLinked := func(first, second types.NodeID) bool {
 		connectedAt, isConnected := c.liveness.connectedAt[sortPair(first, second)]

@@ -59,8 +59,7 @@ func (c *Cluster) checkWaits() {
 	}
 	c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
 		isExpired := c.Genesis.SlotEnd(c.Registry().Slot).After(t.transaction.Expiry)
-		if c.history.usedIDs[t.id] || t.process.isStopped || c.hasOutdatedFormat(t.request) || isExpired ||
-			c.hasLostKeepers(t.getMember()) {
+		if c.history.usedIDs[t.id] || t.process.isStopped || c.hasOutdatedFormat(t.request) || isExpired {
 			return true
 		}
 		h, since := t.process.host, c.liveness.clock-t.deadline
@@ -80,7 +79,11 @@ func (c *Cluster) checkNormalService() {
 	if len(c.config.Byzantine) > 0 {
 		deadline += finalityTarget
 	}
-	isIdle := func() bool { return len(c.timedTransfers) == 0 }
+	isIdle := func() bool {
+		// Before the faults have ended, a stopped keeper may still return.
+		c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool { return c.hasLostKeepers(t.getMember()) })
+		return len(c.timedTransfers) == 0
+	}
 	c.RunUntil(convergenceTimeout, isIdle)
 	// A host's quota counts the earlier transactions until it has their block.
 	height := c.Height()
