@@ -8,6 +8,8 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/archivenet"
+	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
 )
 
@@ -42,10 +44,16 @@ type blockExchange struct {
 	nextReadAt time.Duration
 }
 
+// isBulkRequest reports whether request is part of a copy, for which no client waits.
+func isBulkRequest(request *resolver.Encoded) bool {
+	return codec.Decode(*request, new(blockRequest)) == nil || history.IsBulkQuery(archivenet.GetQuery(*request))
+}
+
 // serveBlocks answers a blockRequest from readBlock, and any other request from serveQuery. Both can
-// wait for the archive, so they have their own lane.
+// wait for the archive, so they have their own lanes. selectShard is Keeper.SelectShard.
 func (e *blockExchange) serveBlocks(
 	readBlock func(height uint64) (*types.Block, error), serveQuery func([]byte) []byte,
+	selectShard func(types.NodeID) int,
 ) {
 	buildReply := func(encoded []byte) []byte {
 		var request blockRequest
@@ -56,12 +64,12 @@ func (e *blockExchange) serveBlocks(
 		}
 		return nil
 	}
-	serveRequest := func(request []byte, respond func(codec.Value)) {
+	serveRequest := func(lane loop.Lane, request []byte, respond func(codec.Value)) {
 		sizeBytes := 0
-		e.resolver.RespondFromLane(resolver.Background, loop.LaneArchive, func(response codec.Value) {
+		e.resolver.RespondFromLane(resolver.Background, lane, func(response codec.Value) {
 			if e.isMetered {
 				cost := time.Duration(max(sizeBytes, minChargedBlockBytes)) * time.Second / servedBlockBytesPerSecond
-				e.nextReadAt = e.ctx.Elapsed() + cost
+				e.nextReadAt = max(e.nextReadAt, e.ctx.Elapsed()) + cost
 			}
 			respond(response)
 		}, func() codec.Value {
@@ -74,8 +82,13 @@ func (e *blockExchange) serveBlocks(
 	}
 	resolver.Serve(e.resolver, resolver.Service[resolver.Encoded]{
 		Kind: wire.KindArchiveRequest, Class: resolver.Background, MaxQueuedPerNode: maxArchiveRequestsPerPeer,
-		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
-			e.ctx.After(max(e.nextReadAt-e.ctx.Elapsed(), 0), func() { serveRequest(*request, respond) })
+		SelectShard: selectShard, IsBulk: isBulkRequest, MaxWait: getQueryTimeout(e.ctx),
+		Handle: func(peer wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			lane := loop.LaneArchive
+			if !isBulkRequest(request) {
+				lane = loop.LaneQuery + loop.Lane(selectShard(peer.Node))
+			}
+			e.ctx.After(max(e.nextReadAt-e.ctx.Elapsed(), 0), func() { serveRequest(lane, *request, respond) })
 		},
 	})
 }
@@ -114,6 +127,10 @@ func (n *node) fetchArchivedBlock(ctx context.Context, header *types.Header) *ty
 	return block
 }
 
+func getQueryTimeout(ctx *loop.Context) time.Duration {
+	return max(ctx.Tuning().Fetch.ResponseTimeout, minQueryTimeout)
+}
+
 // callArchiveNode is archivenet.Config.CallNode. Its caller validates the reply.
 func (n *node) callArchiveNode(ctx context.Context, id types.NodeID, request []byte) []byte {
 	listSources := func() []wire.Peer {
@@ -130,7 +147,7 @@ func (n *node) callArchiveNode(ctx context.Context, id types.NodeID, request []b
 				finish(nil)
 				respond(*reply)
 			},
-			Timeout:   max(n.replica.Context.Tuning().Fetch.ResponseTimeout, minQueryTimeout),
+			Timeout:   getQueryTimeout(n.replica.Context),
 			OnFailure: func() { respond(nil) },
 		})
 	})

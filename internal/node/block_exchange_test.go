@@ -34,7 +34,7 @@ func TestBlockFetchFindsTheOnlyCorrectSourceAndKeepsIt(t *testing.T) {
 				return nil, blockstore.ErrPruned
 			}
 			return served, nil
-		}, nil)
+		}, nil, nil)
 	}
 	fetchBlock := func() (fetched *types.Block) {
 		isDone := false

@@ -191,7 +191,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Chain.Subscribe(index.Publish)
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Resolver, r.Keeper.SelectShard, submissions.ServeLookup)
-	n.exchange.serveBlocks(index.ReadOwnBlock, archivenet.NewServer(index.AnswerQuery).Serve)
+	n.exchange.serveBlocks(index.ReadOwnBlock, archivenet.NewServer(index.AnswerQuery).Serve, r.Keeper.SelectShard)
 	r.AttestArchive(index.GetAttestation, n.home.Config.FailureDomain)
 
 	token, tokenErr := n.home.ReadAPIToken()

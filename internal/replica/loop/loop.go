@@ -40,7 +40,7 @@ const (
 	LaneUnsolicited
 	// LaneServe reads stored data for peers.
 	LaneServe
-	// LaneArchive reads old blocks for the archives of peers.
+	// LaneArchive reads old blocks and lists of IDs for peers that copy them.
 	LaneArchive
 	// LaneSync checks and writes fetched history and snapshots.
 	LaneSync
@@ -50,7 +50,9 @@ const (
 	LaneDigestStore
 	// LaneLookup is the first of ShardCount lanes for the ID lookups of peers, which can wait for the archive.
 	LaneLookup
-	LaneCount = LaneLookup + ShardCount
+	// LaneQuery is the first of ShardCount lanes for the reads of pruned history that the clients of peers wait for.
+	LaneQuery = LaneLookup + ShardCount
+	LaneCount = LaneQuery + ShardCount
 )
 
 // ShardCount is the number of disk reads for peers that an archive node overlaps in each service.

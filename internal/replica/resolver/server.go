@@ -20,6 +20,10 @@ type Service[T any] struct {
 	MaxQueuedPerNode int
 	// SelectShard, unless nil, divides the nodes into up to loop.ShardCount groups that are served concurrently.
 	SelectShard func(node types.NodeID) int
+	// IsBulk, unless nil, selects the requests that have a further shard, so that they delay no others.
+	IsBulk func(request *T) bool
+	// MaxWait, unless 0, is the wait in the queue after which a request is refused, because its sender has given up.
+	MaxWait time.Duration
 	// Handle gets one request of each shard at a time, from the nodes in round-robin order.
 	// It calls respond once, at once or from a later event, with nil if the node lacks the data.
 	Handle func(peer wire.Peer, request *T, respond func(codec.Value))
@@ -48,10 +52,12 @@ type server[T any] struct {
 
 // Serve registers service.
 func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
-	var shards [loop.ShardCount]*server[T]
+	var shards [loop.ShardCount + 1]*server[T]
 	loop.Serve[T, P](r.ctx, service.Kind, func(peer wire.Peer, request *T, respond func(codec.Value)) {
 		index := 0
-		if service.SelectShard != nil {
+		if service.IsBulk != nil && service.IsBulk(request) {
+			index = loop.ShardCount
+		} else if service.SelectShard != nil {
 			index = service.SelectShard(peer.Node)
 		}
 		if shards[index] == nil {
@@ -92,7 +98,11 @@ func (s *server[T]) serveRequests() {
 			s.queueIndex = 1 - s.queueIndex
 		}
 		_, next := s.queues[s.queueIndex].Pop()
-		s.isBusy, s.lastWait = true, ctx.Elapsed()-next.receivedAt
+		if s.lastWait = ctx.Elapsed() - next.receivedAt; s.MaxWait > 0 && s.lastWait > s.MaxWait {
+			next.respond(&Envelope{IsRefused: true})
+			continue
+		}
+		s.isBusy = true
 		s.Handle(next.peer, next.request, func(body codec.Value) {
 			wait := min((ctx.Elapsed() - next.receivedAt).Microseconds(), math.MaxUint32)
 			response := &Envelope{WaitMicroseconds: uint32(wait), IsRefused: body == nil}

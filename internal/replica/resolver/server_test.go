@@ -88,3 +88,24 @@ func TestManyPeersWithLargeResponsesDelayAnotherByOneResponse(t *testing.T) {
 		c.requireComplete(c.client.startFetches(1, resolver.Blocking, 0, server), 2*interval)
 	}
 }
+
+func TestBulkRequestsDelayNoOthersAndExpireInTheQueue(t *testing.T) {
+	c := newCluster(t, 1, resolver.Background)
+	server, bulkCount := c.servers[0], 0
+	resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
+		Kind: testKind, Class: resolver.Background, MaxQueuedPerNode: 8, MaxWait: 3 * slot,
+		IsBulk: func(request *resolver.Encoded) bool { return len(*request) > 0 },
+		Handle: func(_ wire.Peer, request *resolver.Encoded, respond func(codec.Value)) {
+			delay := time.Duration(len(*request)) * 2 * slot
+			bulkCount += len(*request)
+			server.Context.After(delay, func() { respond(validItem) })
+		},
+	})
+	for range 8 {
+		loop.Call(c.client.Context, server.Peer, testKind, &resolver.Encoded{1}, slot, func(*resolver.Envelope, error) {})
+	}
+	c.requireComplete(c.client.startFetches(1, resolver.Background, 0, server), 2*roundTrip)
+	if c.RunFor(20 * slot); bulkCount != 2 {
+		t.Fatalf("%d bulk requests were handled, expected the 2 that waited for under 3 slots", bulkCount)
+	}
+}

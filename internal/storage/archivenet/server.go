@@ -17,6 +17,9 @@ const maxCachedReplies = 16
 
 func encodeRequest(kind uint8, query []byte) []byte { return append([]byte{kind}, query...) }
 
+// GetQuery returns the query in request.
+func GetQuery(request []byte) []byte { return request[min(len(request), 1):] }
+
 // Server answers the requests of other nodes' clients. It is safe for concurrent use.
 type Server struct {
 	answerQuery func(query []byte) ([]byte, error)

@@ -77,13 +77,13 @@ func (x *catalog) recomputeCoverage() {
 // explainFailure turns the cause of a failed read at height into a public error.
 func (x *catalog) explainFailure(height uint64, cause error) error {
 	prunedHeight := x.source.PrunedHeight()
-	if height <= prunedHeight && x.options.Archive == nil && !x.getRole().Archived.Contains(height) {
+	if height <= prunedHeight && x.options.Archive == nil && !x.mayBeArchived(height) {
 		return fmt.Errorf("read block %d: %w through height %d", height, ErrPruned, prunedHeight)
 	}
 	x.mutex.RLock()
 	hasList, isArchived := listHeights(x.manifest.runs[familyIDLists]).Contains(height), x.archived.Contains(height)
 	x.mutex.RUnlock()
-	if hasList && (height > prunedHeight || (!isArchived && !x.getRole().Archived.Contains(height))) {
+	if hasList && (height > prunedHeight || (!isArchived && !x.mayBeArchived(height))) {
 		return fmt.Errorf("read block %d: %w", height, ErrBodyMissing)
 	}
 	// The cause is not wrapped: the store's "not found" is temporary here.

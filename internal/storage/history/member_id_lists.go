@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
@@ -15,6 +19,11 @@ const (
 	// A page of one member's IDs ends with the block that reaches one of these limits.
 	memberIDsPerPage, itemsPerMemberPage = 1 << 15, 1 << 19
 	blocksPerMemberPage                  = 4096
+	// All archive nodes must end a page at the same block, so its requester limits the time that it takes. It asks
+	// for twice as many blocks after a page that took under targetPageDuration, and for half after a longer one.
+	// Only timeouts reduce them below firstPageBlocks, since the round trips alone can take that long.
+	firstPageBlocks    = 32
+	targetPageDuration = time.Second
 )
 
 // memberID is the first use of one of a member's IDs.
@@ -61,20 +70,44 @@ func (q *memberIDsQuery) getKind() queryKind         { return queryMemberIDs }
 func (q *memberIDsQuery) getHeights() interval.Range { return q.heights }
 
 func (q *memberIDsQuery) answer(x *Index) (codec.Value, error) {
-	page, itemCount := &memberIDPage{lastHeight: q.heights.First - 1}, 0
-	lastHeight := min(q.heights.Last, page.lastHeight+blocksPerMemberPage)
-	for page.lastHeight < lastHeight && len(page.ids) < memberIDsPerPage && itemCount < itemsPerMemberPage {
-		page.lastHeight++
-		header, err := x.source.ReadHeader(page.lastHeight)
-		if err == nil && header.OutcomeCount > 0 {
-			itemCount += int(header.OutcomeCount)
-			page.ids, err = x.appendStoredMemberIDs(page.ids, header.Height, q.member)
-		}
+	var headers []*types.Header
+	lastHeight := min(q.heights.Last, q.heights.First+blocksPerMemberPage-1)
+	for height, itemCount := q.heights.First, 0; height <= lastHeight && itemCount < itemsPerMemberPage; height++ {
+		header, err := x.source.ReadHeader(height)
 		if err != nil {
 			return nil, err
 		}
+		headers, itemCount = append(headers, header), itemCount+int(header.OutcomeCount)
+	}
+	page, stepBlocks := &memberIDPage{lastHeight: q.heights.First - 1}, 1
+	if q.heights.First <= x.source.PrunedHeight() && x.options.Random == nil {
+		stepBlocks = maxArchiveSearches // A read of the archive mostly waits.
+	}
+	for step := range slices.Chunk(headers, stepBlocks) {
+		lists, err := q.readLists(x, step)
+		for index := 0; index < len(lists) && err == nil && len(page.ids) < memberIDsPerPage; index++ {
+			page.ids, page.lastHeight = append(page.ids, lists[index]...), page.lastHeight+1
+		}
+		if err != nil || len(page.ids) >= memberIDsPerPage {
+			return page, err
+		}
 	}
 	return page, nil
+}
+
+// readLists returns the member's IDs in the block of each header, which it reads concurrently.
+func (q *memberIDsQuery) readLists(x *Index, headers []*types.Header) ([][]memberID, error) {
+	var reads errgroup.Group
+	lists := make([][]memberID, len(headers))
+	for index, header := range headers {
+		if header.OutcomeCount > 0 {
+			reads.Go(func() (err error) {
+				lists[index], err = x.appendStoredMemberIDs(nil, header.Height, q.member)
+				return err
+			})
+		}
+	}
+	return lists, reads.Wait()
 }
 
 // appendStoredMemberIDs appends the IDs of all members if an earlier release has left only the list of the block.
@@ -157,6 +190,26 @@ type memberIDImporter struct {
 	member  string
 	heights interval.Range
 	ids     []memberID
+	// pageBlocks bounds the heights of the next query.
+	pageBlocks uint64
+}
+
+// fetchPage returns a page of the first of heights, and adapts pageBlocks.
+func (m *memberIDImporter) fetchPage(heights interval.Range) (page memberIDPage, err error) {
+	q := &memberIDsQuery{m.member, interval.New(heights.First, min(heights.Last, heights.First+m.pageBlocks-1))}
+	startTime := time.Now()
+	if err = m.fetchAgreed(q, &page); err == nil && !q.heights.Contains(page.lastHeight) {
+		err = fmt.Errorf("page of IDs ends at height %d, expected one of %v", page.lastHeight, q.heights)
+	}
+	switch isSlow := m.options.Random == nil && time.Since(startTime) > targetPageDuration; {
+	case isSlow && err != nil:
+		m.pageBlocks = max(q.heights.Count()/4, 1)
+	case isSlow:
+		m.pageBlocks = max((page.lastHeight-heights.First+1)/2, min(m.pageBlocks+1, firstPageBlocks))
+	case err == nil:
+		m.pageBlocks = min(2*m.pageBlocks, blocksPerMemberPage)
+	}
+	return page, err
 }
 
 // selectHeights returns the lowest missing heights.
@@ -193,11 +246,7 @@ func (m *memberIDImporter) importPage() (hasProgress bool, err error) {
 		}
 		m.member, m.heights = member, interval.New(heights.First, heights.First-1)
 	}
-	var page memberIDPage
-	q := &memberIDsQuery{member, interval.New(m.heights.Last+1, heights.Last)}
-	if err = m.fetchAgreed(q, &page); err == nil && !q.heights.Contains(page.lastHeight) {
-		err = fmt.Errorf("page of IDs ends at height %d, expected one of %v", page.lastHeight, q.heights)
-	}
+	page, err := m.fetchPage(interval.New(m.heights.Last+1, heights.Last))
 	if m.remote.memberImportFailure.set(err); err != nil {
 		return false, cmp.Or(m.flushPages(), errors.Join(errNoSource, err))
 	}

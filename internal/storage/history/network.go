@@ -51,6 +51,12 @@ func (x *catalog) getRemoteHeights() interval.Range {
 	return gaps[0].Extend(gaps[len(gaps)-1])
 }
 
+// mayBeArchived reports whether the archive nodes have the block at height, or are due to attest it.
+func (x *environment) mayBeArchived(height uint64) bool {
+	archived := x.getRole().Archived
+	return !archived.IsEmpty() && height >= archived.First
+}
+
 // remoteState is the state that concerns the archive nodes.
 type remoteState struct {
 	lastBlock                           atomic.Pointer[types.Block]
@@ -69,7 +75,7 @@ func (x *Index) addNetworkTasks(addTask func(failureMessage string, usesArchive 
 	}
 	x.remote.outcomes, _ = lru.New[Position, Outcome](maxCachedOutcomes) // Only a size below 1 fails.
 	x.remote.readBack.Index, x.remote.sampler.Index = x, x
-	importer := &memberIDImporter{Index: x, heights: interval.New(1, 0)}
+	importer := &memberIDImporter{Index: x, heights: interval.New(1, 0), pageBlocks: firstPageBlocks}
 	addTask("cannot store the own member's IDs", false, importer.importPage)
 	addTask("cannot read the blocks back, so they are not attested", false, x.remote.readBack.runStep)
 	addTask("cannot fetch pruned blocks again", false, x.unpruneLastGroup)

@@ -56,6 +56,11 @@ func newQuery(kind queryKind) query {
 
 func encodeQuery(q query) []byte { return codec.Append([]byte{byte(q.getKind())}, q) }
 
+// IsBulkQuery reports whether encoded asks for a page of IDs, whose answer reads many blocks.
+func IsBulkQuery(encoded []byte) bool {
+	return len(encoded) > 0 && (queryKind(encoded[0]) == queryMemberIDs || queryKind(encoded[0]) == queryAllIDs)
+}
+
 // AnswerQuery is the argument of archivenet.NewServer. It reads only the disk and the own archive.
 func (x *Index) AnswerQuery(encoded []byte) ([]byte, error) {
 	var q query
