@@ -83,7 +83,8 @@ type chainGenerator struct {
 // generateChain returns blocks with every kind of entry and outcome, self-transfers,
 // IDs with several outcomes, and item counts around the subtree boundaries.
 func generateChain(t testing.TB, seed uint64, blockCount int) []*ledger.Finalized {
-	return generateSizedChain(t, seed, blockCount, []int{3, 0, 1, 20, subtreeLeaves, subtreeLeaves + 1, 9, 2*subtreeLeaves + 5, 0, 40})
+	const leafCount = 1 << formerSubtreeHeight
+	return generateSizedChain(t, seed, blockCount, []int{3, 0, 1, 20, leafCount, leafCount + 1, 9, 2*leafCount + 5, 0, 40})
 }
 
 // generateSizedChain is generateChain with blocks that cycle through itemCounts.

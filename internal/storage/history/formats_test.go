@@ -61,7 +61,7 @@ func checkStoredFilters(t *testing.T, x *Index, ids []types.IDDigest) {
 }
 
 func TestManifestAndSegmentHaveGoldenBytes(t *testing.T) {
-	const expectedHash = "ab53f861c1be646780883a21b50455855686597f1eb8e7a7c5b2b679924ad174"
+	const expectedHash = "74e47192f2cb0958062042992ae31a5502937d85fb175e5e95d1cdf44d4a1710"
 	fs := vfs.NewMem()
 	x := openIndex(t, fs, new(fakeStore), Options{Random: rand.New(rand.NewPCG(1, 2))})
 	m := &memtable{heights: interval.New(1, 1)}

@@ -14,10 +14,12 @@ import (
 // The index stores two levels of a block's outcome tree. A receipt from the store
 // costs the leaves of one subtree, the subtree roots of one group, and the group roots.
 const (
-	subtreeHeight = 7
+	subtreeHeight = 5
 	subtreeLeaves = 1 << subtreeHeight
-	groupHeight   = 12
-	groupItems    = 1 << groupHeight
+	// formerSubtreeHeight is that of the groups that earlier releases have written.
+	formerSubtreeHeight = 7
+	groupHeight         = 12
+	groupItems          = 1 << groupHeight
 )
 
 // itemGroup describes up to groupItems consecutive items. Groups are stored apart
@@ -31,7 +33,19 @@ type itemGroup struct {
 // Code defines the binary layout.
 func (g *itemGroup) Code(c *codec.Coder) {
 	c.Bytes(&g.outcomes, groupItems)
-	codeRoots(c, &g.subtreeRoots, countNodes(len(g.outcomes), subtreeHeight))
+	codec.SliceFunc(c, &g.subtreeRoots, groupItems/subtreeLeaves, func(root *[32]byte) { c.Fixed(root[:]) })
+	if expectedCount := countNodes(len(g.outcomes), g.getSubtreeHeight()); len(g.subtreeRoots) != expectedCount {
+		c.Fail(fmt.Errorf("group has %d subtree roots, expected %d", len(g.subtreeRoots), expectedCount))
+	}
+}
+
+// getSubtreeHeight follows from the number of roots. With one subtree, the root is no sibling in any path,
+// so its height does not matter.
+func (g *itemGroup) getSubtreeHeight() int {
+	if len(g.subtreeRoots) == countNodes(len(g.outcomes), subtreeHeight) {
+		return subtreeHeight
+	}
+	return formerSubtreeHeight
 }
 
 func codeRoots(c *codec.Coder, roots *[][32]byte, expectedCount int) {

@@ -65,11 +65,11 @@ func (x *Index) ReadReceipts(ctx context.Context, positions []Position) ([]*type
 type outcomeReader struct {
 	blockReader
 	finality *types.FinalityProof
-	// For a block that is not in memory, upperTree has the group roots as leaves.
-	// subtree has subtreeItems as leaves, and upperPath continues its paths.
-	upperTree, subtree *merkle.Tree
-	subtreeItems       []types.BlockItem
-	upperPath          [][32]byte
+	// For a block that is not in memory, leaves are empty or those of subtreeItems. upperPath continues
+	// their paths from subtreeHeight on.
+	leaves, upperPath, scratch [][32]byte
+	subtreeItems               []types.BlockItem
+	subtreeHeight              int
 }
 
 func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
@@ -105,12 +105,8 @@ func (r *outcomeReader) seekTree(height uint64) error {
 	if r.layout != nil && r.layout.header.Height == height {
 		return nil
 	}
-	r.finality, r.upperTree, r.subtree = nil, nil, nil
-	err := r.seekBlock(height)
-	if err == nil && r.recent == nil {
-		r.upperTree = merkle.Build(r.layout.groupRoots)
-	}
-	return err
+	r.finality, r.leaves = nil, r.leaves[:0]
+	return r.seekBlock(height)
 }
 
 // seekProof is seekTree, and also sets finality.
@@ -143,16 +139,21 @@ func (r *outcomeReader) proveItem(outcome *Outcome) (types.BlockItem, error) {
 		outcome.Leaf, outcome.Path = tree.Leaf(index), tree.Path(index)
 		return r.readItem(outcome.Position)
 	}
-	leafIndex := index % subtreeLeaves
-	if err := r.loadSubtree(index - leafIndex); err != nil {
+	if err := r.loadSubtree(index); err != nil {
 		return types.BlockItem{}, err
 	}
-	outcome.Leaf, outcome.Path = r.subtree.Leaf(leafIndex), r.buildPath(leafIndex)
+	leafIndex := index - r.subtreeItems[0].Index
+	outcome.Leaf, outcome.Path = r.leaves[leafIndex], r.buildPath(leafIndex)
 	return r.subtreeItems[leafIndex], nil
 }
 
 func (r *outcomeReader) buildPath(leafIndex int) [][32]byte {
-	return joinPaths(r.subtree.Path(leafIndex), subtreeHeight, r.upperPath)
+	return joinPaths(r.computePath(r.leaves, leafIndex), r.subtreeHeight, r.upperPath)
+}
+
+func (r *outcomeReader) computePath(leaves [][32]byte, index int) [][32]byte {
+	r.scratch = append(r.scratch[:0], leaves...)
+	return merkle.ComputePath(r.scratch, index)
 }
 
 // joinPaths continues lower with upper, which starts lowerHeight levels above it.
@@ -164,30 +165,34 @@ func joinPaths(lower [][32]byte, lowerHeight int, upper [][32]byte) [][32]byte {
 	return slices.Concat(lower, make([][32]byte, lowerHeight-len(lower)), upper)
 }
 
-// loadSubtree rebuilds the subtree that starts at firstItem from the stored batches,
+// loadSubtree rebuilds the subtree with the item at itemIndex from the stored batches,
 // and verifies it against the header.
-func (r *outcomeReader) loadSubtree(firstItem int) error {
-	if r.subtree != nil && r.subtreeItems[0].Index == firstItem {
+func (r *outcomeReader) loadSubtree(itemIndex int) error {
+	if len(r.leaves) > 0 && uint(itemIndex-r.subtreeItems[0].Index) < uint(len(r.leaves)) {
 		return nil
 	}
-	height, itemCount := r.layout.header.Height, r.layout.countItems()
-	leaves := make([][32]byte, min(subtreeLeaves, itemCount-firstItem))
-	r.subtree, r.subtreeItems = nil, slices.Grow(r.subtreeItems[:0], len(leaves))
-	if err := r.loadGroup(firstItem / groupItems); err != nil {
+	if err := r.loadGroup(itemIndex / groupItems); err != nil {
 		return err
 	}
-	for index := range leaves {
-		if err := r.loadItems(firstItem+index, firstItem+len(leaves)); err != nil {
+	header, itemCount, treeHeight := &r.layout.header, r.layout.countItems(), r.group.getSubtreeHeight()
+	firstItem := itemIndex >> treeHeight << treeHeight
+	leaves, endItem := r.leaves[:0], min(firstItem+1<<treeHeight, itemCount)
+	r.leaves, r.subtreeItems, r.subtreeHeight = leaves, r.subtreeItems[:0], treeHeight
+	for index := firstItem; index < endItem; index++ {
+		if err := r.loadItems(index, endItem); err != nil {
 			return err
 		}
-		item := r.items[firstItem+index-r.items[0].Index]
-		item.Outcome = types.Outcome(r.group.outcomes[item.Index%groupItems])
-		leaves[index], r.subtreeItems = item.HashOutcome(r.layout.header.Rules(), item.Outcome), append(r.subtreeItems, item)
+		item := r.items[index-r.items[0].Index]
+		item.Outcome = types.Outcome(r.group.outcomes[index%groupItems])
+		leaves = append(leaves, item.HashOutcome(header.Rules(), item.Outcome))
+		r.subtreeItems = append(r.subtreeItems, item)
 	}
-	groupPath := merkle.Build(r.group.subtreeRoots).Path(firstItem % groupItems / subtreeLeaves)
-	r.subtree, r.upperPath = merkle.Build(leaves), joinPaths(groupPath, groupHeight-subtreeHeight, r.upperTree.Path(r.groupIndex))
-	if !merkle.VerifyPath(r.layout.header.OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
-		return r.index.explainFailure(height, fmt.Errorf("items from index %d do not match the outcome root", firstItem))
+	groupPath := r.computePath(r.group.subtreeRoots, firstItem%groupItems>>treeHeight)
+	r.upperPath = joinPaths(groupPath, groupHeight-treeHeight, r.computePath(r.layout.groupRoots, r.groupIndex))
+	if r.leaves = leaves; !merkle.VerifyPath(header.OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
+		r.leaves = leaves[:0]
+		err := fmt.Errorf("items from index %d do not match the outcome root", firstItem)
+		return r.index.explainFailure(header.Height, err)
 	}
 	return nil
 }

@@ -151,6 +151,19 @@ func (t *Tree) computeEdge() {
 	}
 }
 
+// ComputePath is Build(leaves).Path(index) without a tree. It overwrites leaves.
+func ComputePath(leaves [][32]byte, index int) [][32]byte {
+	path := make([][32]byte, computeDepth(len(leaves)))
+	for height := range path {
+		if sibling := index>>height ^ 1; sibling < len(leaves) {
+			path[height] = leaves[sibling]
+		}
+		HashPairs(leaves, leaves)
+		leaves = leaves[:(len(leaves)+1)/2]
+	}
+	return path
+}
+
 // VerifyPath reports whether path proves that leaf is at index in a tree of leafCount leaves with this root.
 func VerifyPath(root, leaf [32]byte, index, leafCount int, path [][32]byte) bool {
 	if index < 0 || index >= leafCount || len(path) != computeDepth(leafCount) {
