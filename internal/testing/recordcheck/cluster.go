@@ -372,7 +372,7 @@ func waitUntilRecovered(node int, startHeight uint64) {
 		if status = getStatus(node); status == nil {
 			return false
 		}
-		if status.State == "active" && status.Finalized.Height+8 < startHeight && target.hasDamagedDisk.Load() {
+		if status.State == "active" && status.Finalized.Height+8 < startHeight {
 			reportViolation(
 				"active before catch-up",
 				nil,
@@ -381,8 +381,6 @@ func waitUntilRecovered(node int, startHeight uint64) {
 				status.Finalized.Height,
 				startHeight,
 			)
-		} else if status.State == "active" && status.Finalized.Height+8 < startHeight {
-			addCount("active before catch-up with an intact disk", 1)
 		}
 		return status.IsReady && status.State != "recovering"
 	})

@@ -18,8 +18,6 @@ type faultKind struct {
 	inject func(node int, hold time.Duration)
 	// needsVersion5 excludes the fault until the network has upgraded.
 	needsVersion5 bool
-	// usesRegistration is set if the fault can end an incarnation.
-	usesRegistration bool
 	// losesHistory is set if the node can lose blocks that others have pruned.
 	losesHistory bool
 }
@@ -34,39 +32,33 @@ var faultKinds = map[string]faultKind{
 	"split":       {inject: func(_ int, hold time.Duration) { splitNetwork(-1, hold) }},
 	"bridge":      {inject: splitNetwork},
 	"misbehave":   {inject: misbehave, needsVersion5: true},
-	"write-error": {inject: failWrites, usesRegistration: true},
-	"failover":    {inject: failOver, usesRegistration: true},
-	"reboot":      {inject: rebootNode, usesRegistration: true},
+	"write-error": {inject: failWrites},
+	"failover":    {inject: failOver},
+	"reboot":      {inject: rebootNode},
 	"power-cut": {
-		inject:           func(_ int, hold time.Duration) { cutPower(nil, hold) },
-		needsVersion5:    true,
-		usesRegistration: true,
+		inject:        func(_ int, hold time.Duration) { cutPower(nil, hold) },
+		needsVersion5: true,
 	},
-	"mass-restore":    {inject: restoreSeveralNodes, needsVersion5: true, usesRegistration: true},
-	"second-hosts":    {inject: runSecondHosts, needsVersion5: true, usesRegistration: true},
-	"store-outage":    {inject: failDigestStore, needsVersion5: true, usesRegistration: true},
-	"restore":         {inject: restoreNode, usesRegistration: true, losesHistory: true},
-	"restore-command": {inject: restoreByCommand, needsVersion5: true, usesRegistration: true, losesHistory: true},
-	"foreign-restore": {inject: restoreFromPeer, needsVersion5: true, usesRegistration: true, losesHistory: true},
-	"reconfigure":     {inject: reconfigureNode, needsVersion5: true, usesRegistration: true, losesHistory: true},
-	"erase":           {inject: eraseNode, usesRegistration: true, losesHistory: true},
-	"crash-loop":      {inject: crashRepeatedly, usesRegistration: true, losesHistory: true},
-	"corrupt":         {inject: corruptNode, usesRegistration: true, losesHistory: true},
+	"mass-restore":    {inject: restoreSeveralNodes, needsVersion5: true},
+	"second-hosts":    {inject: runSecondHosts, needsVersion5: true},
+	"store-outage":    {inject: failDigestStore, needsVersion5: true},
+	"restore":         {inject: restoreNode, losesHistory: true},
+	"restore-command": {inject: restoreByCommand, needsVersion5: true, losesHistory: true},
+	"foreign-restore": {inject: restoreFromPeer, needsVersion5: true, losesHistory: true},
+	"reconfigure":     {inject: reconfigureNode, needsVersion5: true, losesHistory: true},
+	"erase":           {inject: eraseNode, losesHistory: true},
+	"crash-loop":      {inject: crashRepeatedly, losesHistory: true},
+	"corrupt":         {inject: corruptNode, losesHistory: true},
 	"transport-key": {
-		inject:           func(node int, _ time.Duration) { replaceKeys(node%pairPrimary, false) },
-		usesRegistration: true,
+		inject: func(node int, _ time.Duration) { replaceKeys(node%pairPrimary, false) },
 	},
 	"vote-key": {
-		inject:           func(node int, _ time.Duration) { replaceKeys(node%pairPrimary, true) },
-		usesRegistration: true,
+		inject: func(node int, _ time.Duration) { replaceKeys(node%pairPrimary, true) },
 	},
 	"archive-outage": {inject: stopArchiveNodes, needsVersion5: true},
 	"archive-damage": {inject: damageArchive, needsVersion5: true, losesHistory: true},
 	"archive-list":   {inject: proposeArchiveNodes, needsVersion5: true},
 }
-
-// registrationBudget is below the 32 registrations after which a key waits for an hour.
-const registrationBudget = 26
 
 var (
 	// faultEndTime is in Unix milliseconds, or 0 during a fault.
@@ -103,8 +95,7 @@ func injectFault() {
 	if !isKnown {
 		return
 	}
-	if (kind.needsVersion5 && !hasUpgradeEnded()) || (kind.usesRegistration && !hasRegistrationsLeft()) ||
-		(kind.losesHistory && !canLoseHistory(node)) {
+	if (kind.needsVersion5 && !hasUpgradeEnded()) || (kind.losesHistory && !canLoseHistory(node)) {
 		addCount("skipped faults", 1)
 		return
 	}
@@ -116,17 +107,6 @@ func injectFault() {
 	focusNode.Store(int64(node))
 	faultEndTime.Store(0)
 	kind.inject(node, hold)
-}
-
-func hasRegistrationsLeft() bool {
-	modelMutex.Lock()
-	defer modelMutex.Unlock()
-	for validator, count := range registrationCounts {
-		if count >= registrationBudget && stakes[validator].getValue(tipHeight.Load()) > 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // upgradeDueNodes upgrades the instances in random order over the first quarter of the run. Once version 5
