@@ -170,8 +170,24 @@ func startCluster() {
 	for node := range observerInstance {
 		startNode(node)
 	}
-	if !waitUntil(time.Minute, func() bool { status := getStatus(0); return status != nil && status.IsReady }) {
+	if !waitUntil(time.Minute, func() bool {
+		confirmVersion4Launch()
+		status := getStatus(0)
+		return status != nil && status.IsReady
+	}) {
 		must(0, errors.New("node 0 is not ready after 60 s"))
+	}
+}
+
+// confirmVersion4Launch ends the wait of protocol version 4 for the offenders, which never run.
+func confirmVersion4Launch() {
+	for node := 0; node < pairPrimary && *previousRelease != ""; node++ {
+		if status := getStatus(node); status != nil {
+			if _, rest, hasCode := strings.Cut(status.WaitingReason, "confirmation code "); hasCode {
+				program, code := filepath.Join(*previousRelease, "marrow"), strings.TrimSuffix(rest, ")")
+				_, _ = runCommand(program, "confirm-intact", code, "--home", getHome(node)) // The wait may have ended.
+			}
+		}
 	}
 }
 
