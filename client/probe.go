@@ -27,14 +27,14 @@ var errNodeSilent = errors.New("node does not answer liveness probes")
 
 // behindError reports that the node at aheadIndex has proven a block that the probed node lacks.
 type behindError struct {
-	// height is 0 if the probed node is silent or isolated, while the other is ready.
+	// height is 0 if the probed node is isolated, while the other is ready.
 	height     uint64
 	aheadIndex int
 }
 
 func (e *behindError) Error() string {
 	if e.height == 0 {
-		return "node does not answer or reaches no other site, while another node is ready"
+		return "node reaches no other site, while another node is ready"
 	}
 	return fmt.Sprintf("node has not finalized block %d, which another node has proven final", e.height)
 }
@@ -125,19 +125,19 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 	return maxProbeInterval, behind
 }
 
-// fetchProbedStatus returns a *behindError if another node is ready, and node is isolated or has not
-// answered within half of probeTimeout.
+// fetchProbedStatus returns a *behindError if node is isolated and another is ready. If another is
+// ready, it also waits for only half of probeTimeout.
 func (c *Client) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer time.AfterFunc(probeTimeout/2, func() {
-		if replacement := c.findNodeAhead(node, 0, maxComparedNodes); replacement != nil {
-			cancel(replacement)
+		if c.findNodeAhead(node, 0, maxComparedNodes) != nil {
+			cancel()
 		}
 	}).Stop()
 	status, err := c.fetchStatus(ctx, node)
 	if err != nil {
-		return nil, errors.Join(err, context.Cause(ctx))
+		return nil, err
 	}
 	// Once the block is overdue, probeNode asks the other nodes at a pace that suits a stall.
 	if status.IsIsolated && !node.probe.isNetworkStalled.Load() {
