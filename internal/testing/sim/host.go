@@ -45,6 +45,8 @@ type Host struct {
 
 	// isRolledBack holds from a restore until the host is active.
 	isRolledBack bool
+	// mayShowRollback holds until the process has also had time to delete its record of that.
+	mayShowRollback bool
 	restoreCount int
 	// incarnation is the last one that a process has had, since incarnationAt on the clock of livenessMonitor.
 	// mayLoseIncarnation says that a fault can have ended it.
@@ -172,6 +174,7 @@ func (h *Host) Restore(backup Backup) {
 	}
 	h.disk, h.isRolledBack, h.durableHeight = vfs.NewCrashableMem(), true, 0
 	clear(h.finalizedHashes)
+	h.mayShowRollback = true
 	h.restoreCount++
 	h.recordIncarnationFault()
 	if backup.disk != nil {

@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -75,6 +76,9 @@ func (p *process) getIdentity() signer.Identity {
 // observeIncarnation runs after a start, in each tick and after each approval. Only a fault may end an incarnation.
 func (p *process) observeIncarnation() {
 	c, h, state := p.cluster, p.host, p.replica.Consensus.Signer.GetState()
+	if !p.isStopped && !h.isRolledBack && (!state.IsRolledBack || (h.HasRole(peers.RoleActive) && c.liveness.clock > p.roleAt+Slot)) {
+		h.mayShowRollback = false
+	}
 	if p.isStopped || state.ID.IsZero() {
 		return
 	}

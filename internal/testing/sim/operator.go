@@ -35,9 +35,9 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 // everything that its key has signed, and no other host of the key can resume.
 func (h *Host) canBeConfirmed() bool { return !h.isRolledBack && !h.isPaired() }
 
-// canAttemptConfirmation adds the runbook's condition that the process uses its digest store.
+// canAttemptConfirmation adds the runbook's conditions that the process uses its digest store, and shows no rollback.
 func (h *Host) canAttemptConfirmation() bool {
-	return h.canBeConfirmed() && h.getStore().Outage == OutageNone && !h.hasLeftItsStore()
+	return h.canBeConfirmed() && !h.mayShowRollback && h.getStore().Outage == OutageNone && !h.hasLeftItsStore()
 }
 
 // attemptConfirmation starts the deadlines of promise 5 whether or not the process shows a confirmation code.
