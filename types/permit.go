@@ -80,7 +80,8 @@ func (t PermitThresholds) IsPermit(kind PermitKind, registeredStake, candidateSt
 		return t.Set.IsQuorum(stake) && registeredStake >= t.GetMajorityStake()
 	default:
 		// Safety rests on the thresholds, and not on the kind that a leader has named.
-		return t.IsMassRestart(registeredStake, candidateStake) || t.IsPermit(PermitMajority, registeredStake, candidateStake)
+		isMajority := t.IsPermit(PermitMajority, registeredStake, candidateStake)
+		return isMajority || t.IsMassRestart(registeredStake, candidateStake)
 	}
 }
 

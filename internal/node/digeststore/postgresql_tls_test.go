@@ -19,7 +19,7 @@ import (
 )
 
 // writeCertificate returns the paths of a self-signed certificate for commonName and address, and of its key.
-func writeCertificate(server *postgrestest.Server, commonName string, address net.IP) (certificatePath, keyPath string) {
+func writeCertificate(server *postgrestest.Server, commonName string, address net.IP) (path, keyPath string) {
 	key := testnet.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: commonName}, IPAddresses: []net.IP{address}, IsCA: true, BasicConstraintsValid: true,
@@ -48,7 +48,8 @@ func TestTLSAuthenticatesTheServerAndTheNode(t *testing.T) {
 		server.Start("ssl=on", "ssl_cert_file="+certificatePath, "ssl_key_file="+keyPath, "ssl_ca_file="+clientCertificate)
 		return certificatePath
 	}
-	url, clientParameters := strings.Replace(server.URL, postgrestest.User, user, 1), "&sslcert="+clientCertificate+"&sslkey="+clientKey
+	url := strings.Replace(server.URL, postgrestest.User, user, 1)
+	clientParameters := "&sslcert=" + clientCertificate + "&sslkey=" + clientKey
 	requireFailure := func(parameters, expectedText string) {
 		t.Helper()
 		store := connectStore(t, url+parameters, 0)

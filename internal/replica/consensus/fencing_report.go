@@ -86,7 +86,7 @@ func (e *Engine) describeCandidacy() string {
 			"it requests its registration again at height %d", e.incarnation.requestHeight)
 	}
 	if height := e.tip.GetRegistrationHeight(e.Peers.SelfPeer().Node); height > e.tip.Height+1 {
-		return fmt.Sprintf("this process is a candidate, and its key has registered so often that it waits for block %d", height)
+		return fmt.Sprintf("this process is a candidate, and its key has no tokens, so it waits for block %d", height)
 	}
 	if e.incarnation.isOmitted() {
 		return "this process is a candidate, and leaders omit its registration; another instance of its key may be running"

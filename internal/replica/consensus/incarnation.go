@@ -156,7 +156,8 @@ func (i *incarnation) resolveSharedID() {
 		i.sharedIDSwapCount = 0
 	} else if i.changeCount == 0 {
 		other := i.roster.Describe(instances[index])
-		isLater := cmp.Or(cmp.Compare(i.notice.StartTime, other.Notice.StartTime), cmp.Compare(self.Instance, other.Peer.Instance)) > 0
+		startOrder := cmp.Compare(i.notice.StartTime, other.Notice.StartTime)
+		isLater := cmp.Or(startOrder, cmp.Compare(self.Instance, other.Peer.Instance)) > 0
 		i.changeIdentity(func(fence *signer.Fence) {
 			fence.SwapsDigest, fence.EndsIncarnation = true, isLater && i.sharedIDSwapCount >= swapCountBeforeNewID
 		})

@@ -222,7 +222,9 @@ func (c *Checkpoint) isEquivalent(other *Checkpoint) bool {
 }
 
 func (c *Checkpoint) buildDocument(genesisHash types.Hash) *verify.Checkpoint {
-	document := &verify.Checkpoint{GenesisHash: genesisHash, Era: c.Set.Era(), Header: &c.Header, Validators: c.Set.Validators(), Since: c.since}
+	document := &verify.Checkpoint{
+		GenesisHash: genesisHash, Era: c.Set.Era(), Header: &c.Header, Validators: c.Set.Validators(), Since: c.since,
+	}
 	for _, node := range c.nodes {
 		document.Peers = append(document.Peers, verify.Peer(node))
 	}

@@ -48,11 +48,12 @@ func (s *Script) restoreInAnEndedEra(withdrawal uint64) {
 	s.CheckConvergence()
 }
 
-// The restarted validator is needed to finalize the era's last block, and the joining one for a quorum of the next era.
-func TestRebootBeforeAnEraEndNeedsNoMissingValidator(t *testing.T) {
-	s := startScript(t, Config{Stakes: []uint64{1600, 2600, 2600, 3200}})
+// rebootBeforeAnActivation stops validator 3 and reboots validator 0. That is needed to finalize the era's last block,
+// and a joining validator with deposit for a quorum of the next era.
+func (s *Script) rebootBeforeAnActivation(deposit uint64) {
+	s.t.Helper()
 	s.Hosts[3].CutPower()
-	joining := s.AddHost(s.registerValidator(0, 900))
+	joining := s.AddHost(s.registerValidator(0, deposit))
 	joining.Start()
 	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
 	undo := s.DropFinalizingVotes()
@@ -60,8 +61,13 @@ func TestRebootBeforeAnEraEndNeedsNoMissingValidator(t *testing.T) {
 	rebootHosts(s.Hosts[:1])
 	undo()
 	if s.Registry().Set.Find(joining.Node) != nil {
-		t.Fatal("the era has ended before the reboot")
+		s.t.Fatal("the era has ended before the reboot")
 	}
+}
+
+func TestRebootBeforeAnEraEndNeedsNoMissingValidator(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{1600, 2600, 2600, 3200}})
+	s.rebootBeforeAnActivation(900)
 	s.requireSteadyFinality()
 }
 

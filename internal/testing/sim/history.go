@@ -132,7 +132,7 @@ func (c *Cluster) recordOutcomes(block *types.Block) {
 		if item.Kind != types.ItemSecondaryID {
 			isSettled = item.Outcome == types.OutcomeSettled
 		} else if c.Counters["secondary_id"]++; isSettled != (item.Outcome == types.OutcomeSecondaryIDUsed) {
-			c.reportViolation(PropertyExactlyOnce, "secondary ID %q has outcome %v at height %d, and its transfer has settled: %t",
+			c.reportViolation(PropertyExactlyOnce, "secondary ID %q has outcome %v at height %d; transfer settled: %t",
 				item.ID, item.Outcome, block.Header.Height, isSettled)
 		}
 		if item.Outcome == types.OutcomeSecondaryIDUnused {

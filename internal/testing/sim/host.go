@@ -47,7 +47,7 @@ type Host struct {
 	isRolledBack bool
 	// mayShowRollback holds until the process has also had time to delete its record of that.
 	mayShowRollback bool
-	restoreCount int
+	restoreCount    int
 	// incarnation is the last one that a process has had, since incarnationAt on the clock of livenessMonitor.
 	// mayLoseIncarnation says that a fault can have ended it.
 	// swappedIncarnation has made the last swap since that fault.
@@ -77,7 +77,10 @@ type plannedCrash struct {
 // AddHost adds a stopped host with an empty disk. A second host of one node makes
 // a failover pair.
 func (c *Cluster) AddHost(node types.NodeID) *Host {
-	h := &Host{finalizedHashes: map[uint64]types.Hash{}, Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(), cutCounts: map[*Host]int{}}
+	h := &Host{
+		Node: node, cluster: c, index: len(c.Hosts), disk: vfs.NewCrashableMem(), tmpfs: vfs.NewMem(),
+		cutCounts: map[*Host]int{}, finalizedHashes: map[uint64]types.Hash{},
+	}
 	h.home, h.Limits = vfs.NewCrashableMem(), c.config.Limits
 	if h.volatileStore = newDigestStore(false); c.config.PersistentKeys.Has(node) {
 		h.PersistentStore = newDigestStore(true)

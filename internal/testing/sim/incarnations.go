@@ -76,7 +76,8 @@ func (p *process) getIdentity() signer.Identity {
 // observeIncarnation runs after a start, in each tick and after each approval. Only a fault may end an incarnation.
 func (p *process) observeIncarnation() {
 	c, h, state := p.cluster, p.host, p.replica.Consensus.Signer.GetState()
-	if !p.isStopped && !h.isRolledBack && (!state.IsRolledBack || (h.HasRole(peers.RoleActive) && c.liveness.clock > p.roleAt+Slot)) {
+	isLongActive := h.HasRole(peers.RoleActive) && c.liveness.clock > p.roleAt+Slot
+	if !p.isStopped && !h.isRolledBack && (!state.IsRolledBack || isLongActive) {
 		h.mayShowRollback = false
 	}
 	if p.isStopped || state.ID.IsZero() {

@@ -174,7 +174,8 @@ func TestSilentCandidateFailsNoViewThatAMajorityCanPermit(t *testing.T) {
 	s.WaitForView(view, s.Hosts[0])
 	undo()
 	s.WaitForBlocks(1, s.Hosts[0])
-	if finalView := s.Hosts[0].Replica().Chain.Finality().Header.View; finalView != view || s.Counters["permit_mass_restart"] == 0 {
+	finalView := s.Hosts[0].Replica().Chain.Finality().Header.View
+	if finalView != view || s.Counters["permit_mass_restart"] == 0 {
 		t.Errorf("the next block is of view %d, expected %d under a mass restart: %v", finalView, view, s.Counters)
 	}
 }

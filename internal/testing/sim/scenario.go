@@ -230,7 +230,8 @@ func (s *scenario) checkOutcome() {
 // checkForkOutcome expects no report of a fork whose other branch is on no correct disk, unless a host has halted.
 func (c *Cluster) checkForkOutcome(timeout time.Duration) {
 	c.history.hasFork = c.hasRetainedFork()
-	if !c.history.hasFork && len(c.listHosts(func(h *Host) bool { return h.isCorrect() && h.HasRole(peers.RoleHalted) })) == 0 {
+	isHalted := func(h *Host) bool { return h.isCorrect() && h.HasRole(peers.RoleHalted) }
+	if !c.history.hasFork && !slices.ContainsFunc(c.Hosts, isHalted) {
 		c.recordEvent("erased_fork")
 		return
 	}

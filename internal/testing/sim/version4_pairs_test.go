@@ -10,7 +10,8 @@ import (
 
 // These tests run the failover of protocol version 4, and can be deleted with its recovery.
 
-// requireWaitOnFormerHost lets the second host of validator 0 finalize blocks without validator 1, and then restarts the former one.
+// requireWaitOnFormerHost lets the second host of validator 0 finalize blocks without validator 1, and then
+// restarts the former one.
 func (s *Script) requireWaitOnFormerHost(second *Host) {
 	s.t.Helper()
 	former := s.Hosts[0]

@@ -264,20 +264,9 @@ func TestRollingRestoresOfVersion4KeepFinalizedBlocks(t *testing.T) {
 	startVersion4Script(t, Config{Stakes: EqualStakes(5)}).restoreQuorumInTurn()
 }
 
-// The restarted validator is needed to finalize the era's last block, and the joining one for a quorum of the next era.
 func TestRecoveryBeforeAnEraEndCountsTheRepliesOfJoiningValidators(t *testing.T) {
 	s := startVersion4Script(t, Config{Stakes: []uint64{2000, 2400, 2400, 3200}})
-	s.Hosts[3].CutPower()
-	joining := s.AddHost(s.registerValidator(0, 1000))
-	joining.Start()
-	s.WaitWithin(stepTimeout, "era-ending proposal", func() bool { return s.getLatestProposal().Header.EndsEra })
-	undo := s.DropFinalizingVotes()
-	s.RunFor(Slot)
-	rebootHosts(s.Hosts[:1])
-	undo()
-	if s.Registry().Set.Find(joining.Node) != nil {
-		t.Fatal("the era has ended before the reboot")
-	}
+	s.rebootBeforeAnActivation(1000)
 	s.WaitWithin(Slot, "end of the first query", func() bool { return s.Hosts[0].HasRole(peers.RoleRecovering) })
 	s.requireSteadyFinality()
 }

@@ -81,7 +81,9 @@ func (c *Cluster) checkNormalService() {
 	}
 	isIdle := func() bool {
 		// Before the faults have ended, a stopped keeper may still return.
-		c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool { return c.hasLostKeepers(t.getMember()) })
+		c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
+			return c.hasLostKeepers(t.getMember())
+		})
 		return len(c.timedTransfers) == 0
 	}
 	c.RunUntil(convergenceTimeout, isIdle)

@@ -2,7 +2,7 @@ package table
 
 import "io"
 
-// initialBufferPages is the first size of a buffer, which grows to pagesPerStep. Most tables of a quiet network are small.
+// initialBufferPages is the first size of a buffer, which grows to pagesPerStep. Most tables are small.
 const initialBufferPages = 8
 
 // Writer writes the extents of a new table. After its first error it discards

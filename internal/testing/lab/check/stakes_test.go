@@ -15,18 +15,18 @@ func TestPeriodFollowsTheLivenessTable(t *testing.T) {
 		targets, down, confirmed, standbys          []int
 		isPersistent, hasNoMassRestart, expectsWait bool
 	}{
-		"restart of all":              {action: record.ActionRestart, targets: all, down: []int{1, 2}},
-		"over half registered":        {action: record.ActionErase, targets: []int{0}, down: []int{4, 5}},
-		"half registered":             {action: record.ActionReboot, targets: []int{3, 4, 5}, down: []int{1}, expectsWait: true},
-		"97% connected":               {action: record.ActionRestore, targets: []int{0, 3}, down: []int{5}},
-		"94% connected":               {action: record.ActionCorrupt, targets: []int{0, 3}, down: []int{4, 5}, expectsWait: true},
-		"standby in a mass restart":   {action: record.ActionReboot, targets: []int{0, 3}, standbys: []int{1}, expectsWait: true},
-		"disabled mass restart":       {action: record.ActionReboot, targets: []int{0, 3}, hasNoMassRestart: true, expectsWait: true},
-		"total reboot":                {action: record.ActionReboot, targets: all, expectsWait: true},
-		"one confirmation":            {action: record.ActionReboot, targets: all, confirmed: []int{4}},
-		"persistent stores":           {action: record.ActionReboot, targets: all, down: []int{1, 2}, isPersistent: true},
-		"digest stores have returned": {action: record.ActionFailStore, targets: all, isPersistent: true},
-		"restored persistent stores":  {action: record.ActionRestore, targets: all, isPersistent: true, expectsWait: true},
+		"restart of all":             {action: record.ActionRestart, targets: all, down: []int{1, 2}},
+		"over half registered":       {action: record.ActionErase, targets: []int{0}, down: []int{4, 5}},
+		"half registered":            {action: record.ActionReboot, targets: []int{3, 4, 5}, down: []int{1}, expectsWait: true},
+		"97% connected":              {action: record.ActionRestore, targets: []int{0, 3}, down: []int{5}},
+		"94% connected":              {action: record.ActionCorrupt, targets: []int{0, 3}, down: []int{4, 5}, expectsWait: true},
+		"standby in a mass restart":  {action: record.ActionReboot, targets: []int{0, 3}, standbys: []int{1}, expectsWait: true},
+		"disabled mass restart":      {action: record.ActionReboot, targets: []int{0, 3}, hasNoMassRestart: true, expectsWait: true},
+		"total reboot":               {action: record.ActionReboot, targets: all, expectsWait: true},
+		"one confirmation":           {action: record.ActionReboot, targets: all, confirmed: []int{4}},
+		"persistent stores":          {action: record.ActionReboot, targets: all, down: []int{1, 2}, isPersistent: true},
+		"stores have returned":       {action: record.ActionFailStore, targets: all, isPersistent: true},
+		"restored persistent stores": {action: record.ActionRestore, targets: all, isPersistent: true, expectsWait: true},
 	} {
 		h := &history{start: 2, hasFaultTimeline: true, hasPersistentStores: test.isPersistent}
 		h.faults = []record.Fault{
