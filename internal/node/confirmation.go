@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica/consensus"
+	"marlowe.example/marrow/internal/replica/peers"
 )
 
 // getConfirmationCode returns a value that is random per process. A backup or a start
@@ -28,11 +29,27 @@ func (n *node) describeWait(report *consensus.Report) string {
 	return report.WaitingReason
 }
 
-// pollConfirmation applies a request of `marrow confirm-intact`.
-func (n *node) pollConfirmation() {
-	report := n.replica.Consensus.BuildReport()
-	if !report.CanConfirmDisk {
+// confirmationPollCount is the number of polls per half slot while the network may wait for a confirmation.
+const confirmationPollCount = 4
+
+// watchConfirmation calls pollConfirmation up to remainingCount times.
+func (n *node) watchConfirmation(remainingCount int) {
+	table := n.replica.Peers
+	if table.Role() == peers.RoleActive {
 		return
+	}
+	if n.pollConfirmation(); remainingCount > 1 && table.Role() <= peers.RoleRecovering && !table.HasRecentTip() {
+		n.loop.After(n.replica.Context.Slot/2/confirmationPollCount, func() { n.watchConfirmation(remainingCount - 1) })
+	}
+}
+
+// pollConfirmation publishes a new offer of a confirmation, and applies a request of `marrow confirm-intact`.
+func (n *node) pollConfirmation() {
+	if !n.replica.Consensus.BuildReport().CanConfirmDisk {
+		return
+	}
+	if published := n.report.Load(); published == nil || !published.canConfirmDisk {
+		n.publishReport()
 	}
 	n.home.ServeConfirmation(n.getConfirmationCode(), func(acceptsRollback bool) home.ConfirmationResult {
 		err := n.replica.Consensus.ConfirmIntactDisk(acceptsRollback)

@@ -219,7 +219,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Context.RunEvery(r.Context.Slot/2, func() {
 		n.updateDialPlan()
 		n.updateDirectory() // A sync can change the listed nodes without a view change.
-		n.pollConfirmation()
+		n.watchConfirmation(confirmationPollCount)
 		n.updateSuspicion(r.Chain.Finality().Header.Height + 1)
 		n.publishReport()
 	})

@@ -13,8 +13,9 @@ import (
 
 // report is what the loop publishes for the API's goroutines.
 type report struct {
-	status apitypes.ReplicaStatus
-	fork   *types.ForkReport
+	status         apitypes.ReplicaStatus
+	fork           *types.ForkReport
+	canConfirmDisk bool
 }
 
 // GetStatus implements api.Node.
@@ -74,7 +75,7 @@ func (n *node) publishReport() {
 	if usage := n.diskUsage.Load(); usage != nil {
 		status.DiskAvailableBytes, status.DiskTotalBytes = usage.AvailBytes, usage.TotalBytes
 	}
-	n.report.Store(&report{status: status, fork: r.Forks.Report()})
+	n.report.Store(&report{status: status, fork: r.Forks.Report(), canConfirmDisk: consensus.CanConfirmDisk})
 }
 
 // hasWrongValidatorKey reports whether the node has the transport key of a validator in the set, but not its vote key.
