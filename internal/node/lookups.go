@@ -25,7 +25,7 @@ func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([
 			if !request.IsSpare {
 				missingCount++
 			}
-			n.fetchLookup(request, func(reply []byte) {
+			finish := func(reply []byte) {
 				if pendingCount == 0 {
 					return
 				}
@@ -36,7 +36,8 @@ func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([
 					pendingCount = 0
 					respond(replies)
 				}
-			})
+			}
+			n.replica.Peers.AfterDial(request.Validator, func() { n.fetchLookup(request, finish) })
 		}
 	})
 }

@@ -73,7 +73,7 @@ func (r *Replica) advanceWidening() int {
 		state.height, state.heightAt = height, now
 	}
 	isCatchUpLate := now >= values.Fencing.ClaimTimeout && r.Peers.IsSyncing()
-	if isCatchUpLate || now-state.heightAt >= values.Topology.WideningDelay {
+	if isCatchUpLate || r.Syncer.ArePeersMissingBodies() || now-state.heightAt >= values.Topology.WideningDelay {
 		state.credit += (now - state.updatedAt) / (1 + r.Context.GetLag()/values.Peers.LagPerThread)
 	} else {
 		state.credit = 0

@@ -128,7 +128,11 @@ func (c *collection) askSource(asked *source) {
 		hedgeDelay = c.ctx.Slot / 2
 		c.attestLocally(asked, &sent)
 	} else {
-		c.fetchAttestation(asked, &sent)
+		c.Peers.AfterDial(asked.node, func() {
+			if c.done != nil {
+				c.fetchAttestation(asked, &sent)
+			}
+		})
 	}
 	c.ctx.After(hedgeDelay, func() {
 		if asked.state == statePending && c.done != nil {
@@ -151,7 +155,6 @@ func (c *collection) attestLocally(asked *source, sent *request) {
 
 func (c *collection) fetchAttestation(asked *source, sent *request) {
 	c.usesPeersUntil = c.ctx.Elapsed() + recentRequestSlots*c.ctx.Slot
-	c.Peers.Demand.Request(asked.node)
 	node, _ := c.Chain.Registry().FindActingNode(asked.node)
 	asked.task = resolver.Fetch(c.Resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindAttestationRequest, Message: sent,

@@ -31,6 +31,16 @@ func (t *Table) RequestAll() (isDialing bool) {
 	})
 }
 
+// AfterDial requests node, and calls callback once it is connected or its dial is overdue. That may be at once.
+func (t *Table) AfterDial(node types.NodeID, callback func()) {
+	const pollsPerSlot = 64
+	if t.Demand.Request(node); t.isConnected(node) || t.Demand.WasNeededFor(node, t.getProbeTimeout()) {
+		callback()
+	} else {
+		t.ctx.After(t.ctx.Slot/pollsPerSlot, func() { t.AfterDial(node, callback) })
+	}
+}
+
 // holdMessage keeps a message for node if that is requested, and its dial has not had time to succeed.
 func (t *Table) holdMessage(node types.NodeID, kind wire.Kind, payload []byte) {
 	if len(payload) <= maxHeldBytes && t.Demand.IsNeeded(node) && !t.IsObserved(node) {

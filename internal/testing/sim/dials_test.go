@@ -87,3 +87,15 @@ func TestValidatorWhoseNeighborsAreAllCutOffKeepsVoting(t *testing.T) {
 		t.Errorf("%d of 20 blocks have a vote of %v", added, isolated)
 	}
 }
+
+func TestFirstTransferOfAMemberDialsItsNodeWhileTheArchiveNodesAreDown(t *testing.T) {
+	s := newSparseScript(t)
+	ingress := s.findLeastConnected()
+	archiveNodes := s.Registry().ListActingArchiveNodes()
+	applyToHosts(s.listHosts(func(h *Host) bool { return slices.Contains(archiveNodes, h.Node) }), (*Host).Kill)
+	s.RunFor(2 * Slot)
+	for range 8 {
+		s.submitTimedTransfer(ingress, s.signRandomTransfers(1, false), 5*Slot/2)
+	}
+	s.RunFor(4 * Slot)
+}

@@ -220,8 +220,10 @@ func (p *process) CallPeers(_ context.Context, requests []ingress.PeerRequest) (
 	replies := make([][]byte, len(requests))
 	for index, request := range requests {
 		p.cluster.recordSample(wire.KindLookupRequest, encodeFields(uint64(index), request.Payload))
+		// The node's lookup waits for a dial, which a synchronous call cannot do.
+		p.replica.Peers.Demand.Request(request.Validator)
 		for _, other := range p.cluster.listHosts((*Host).isResponsive) {
-			if !p.isStopped && other.Node == request.Validator && p.host.isConnectedTo(other) {
+			if !p.isStopped && other.Node == request.Validator && p.host.isLinkedTo(other) {
 				replies[index] = other.serveLookup(request.Payload)
 			}
 		}
