@@ -112,6 +112,7 @@ func (e *genesisExport) run(ctx context.Context) error {
 			return app.NewUsageError("--home and --other-home belong to different networks")
 		}
 	}
+	successor.ShareHeaders(e.sources)
 	for _, path := range e.receiptPaths {
 		document, err := home.ParseFile(path, verify.ParseDocument)
 		if err != nil {

@@ -114,6 +114,9 @@ func (b *builder) initializeGenesis() error {
 		g.Validators = append(g.Validators, types.GenesisValidator{Member: g.Members[index].Name, Deposit: deposit})
 		b.Nodes = append(b.Nodes, Node{Index: types.NodeID(index)})
 	}
+	for _, index := range b.Spec.ArchiveNodes {
+		g.ArchiveNodes = append(g.ArchiveNodes, types.ArchiveNode{Node: index, FailureDomain: fmt.Sprint("site", index)})
+	}
 	for _, index := range b.Spec.Pairs {
 		b.Nodes = append(b.Nodes, Node{Index: index})
 	}

@@ -52,6 +52,8 @@ type Spec struct {
 	BasePort int `json:"base_port"`
 	// GenesisAge puts the genesis time into the past.
 	GenesisAge time.Duration `json:"-"`
+	// ArchiveNodes, unless empty, replaces the default list. Each has a failure domain of its own.
+	ArchiveNodes []types.NodeID `json:"-"`
 	// Hosts get the nodes in rotation.
 	Hosts []string `json:"hosts"`
 	// Pairs are the validators with a second instance. Their nodes follow the first instances.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,7 @@ import (
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/prover"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -31,6 +33,8 @@ type Source struct {
 	store *blockstore.View
 	// archive is nil if the home has none.
 	archive *archive.Archive
+	// getProver returns a prover of the headers that the home has on its disk.
+	getProver func() *prover.Prover
 	// hasReceiptTip is set if ApplyReceipt has raised the tip, which then has only its finalizing certificate.
 	hasReceiptTip bool
 
@@ -58,7 +62,33 @@ func OpenSource(directory string, scheme bls.Scheme) (s *Source, err error) {
 		return nil, err
 	}
 	s.store, err = s.OpenHistory(filepath.Join(h.DataDirectory(), replica.BlocksDirectory))
+	s.getProver = sync.OnceValue(func() *prover.Prover {
+		proofs := prover.New(prover.Config{Genesis: h.Genesis, Scheme: scheme, Blocks: s.store.Store})
+		_, _ = proofs.ReadHistory(s.GetTipHeight()) // It fills the tree's cache. A path reports what is missing.
+		return proofs
+	})
 	return s, err
+}
+
+// ShareHeaders lets each of sources read its pruned headers from another that has them, before it asks a node.
+func ShareHeaders(sources []*Source) {
+	for _, s := range sources {
+		fetchFromNode := s.FetchHeader
+		s.FetchHeader = func(height, historyHeight uint64) (*blockstore.ProvenHeader, error) {
+			later, err := s.ReadHash(historyHeight)
+			for _, other := range sources {
+				if err == nil && other.store.FirstHeaderHeight() <= height && other.hasBlock(historyHeight, later) {
+					if proven, err := other.getProver().ProveHeader(height, historyHeight); err == nil {
+						return proven, nil
+					}
+				}
+			}
+			if fetchFromNode == nil {
+				return nil, errors.New("add the home of an archive node, or pass --node with the URL of a running node")
+			}
+			return fetchFromNode(height, historyHeight)
+		}
+	}
 }
 
 // checkTip fails if the home may have lost its latest blocks, whose transfers and revocations the export would then omit.

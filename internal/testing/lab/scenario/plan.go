@@ -113,9 +113,14 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 		return nil, fmt.Errorf("group %q is predefined", archiveGroup)
 	}
 	// Each validator of a devnet has a member of its own, so the default list has the largest.
-	archiveSelector := &Selector{Count: min(len(deposits), types.DefaultArchiveNodeCount), Order: "largest"}
+	archiveCount := cmp.Or(network.ArchiveNodeCount, min(len(deposits), types.DefaultArchiveNodeCount))
+	archiveSelector := &Selector{Count: archiveCount, Order: "largest"}
 	if r.resolved[archiveGroup], err = r.selectValidators(archiveSelector, r.resolved[allGroup]); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("network: archive_nodes: %w", err)
+	} else if network.ArchiveNodeCount != 0 {
+		for _, index := range slices.Sorted(slices.Values(r.resolved[archiveGroup])) {
+			p.Spec.ArchiveNodes = append(p.Spec.ArchiveNodes, types.NodeID(index))
+		}
 	}
 	if p.Links != nil {
 		if err := p.Links.defineSites(r); err != nil {

@@ -80,6 +80,8 @@ type Network struct {
 	// Retention and GroupBlocks, unless 0, replace the nodes' retention and the blocks that pruning removes at once.
 	Retention   tomlfile.Duration `toml:"retention"`
 	GroupBlocks uint64            `toml:"group_blocks"`
+	// ArchiveNodeCount, unless 0, is the number of the largest validators that the genesis names as archive nodes.
+	ArchiveNodeCount int `toml:"archive_nodes"`
 	// Pairs names the group of validators that run a second instance.
 	Pairs string `toml:"pairs"`
 	// Clients lists the groups that get the load, by default all.
