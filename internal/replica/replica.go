@@ -300,7 +300,7 @@ func (r *Replica) Start() {
 		r.Enforcer.Halt()
 	}
 	r.Syncer.Start()
-	r.Syncer.ReplaceMissedSnapshot(r.Chain.TakeStateBeforeTip())
+	r.Syncer.WriteRestartSnapshot(r.Chain.TakeStateBeforeTip())
 	r.Context.RunEvery(r.Context.Slot, r.handleTick)
 }
 

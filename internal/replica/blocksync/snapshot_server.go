@@ -47,6 +47,9 @@ func (s *server) readSnapshot(request *snapshotRequest) (codec.Value, error) {
 
 // readOffer offers the snapshot that the peer is fetching, or else the newest whose root is finalized.
 func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
+	if request.snapshotHeight == 0 && s.isWritingRestartSnapshot.Load() {
+		return nil, blockstore.ErrNotFound
+	}
 	var ancestorHash types.Hash
 	if ancestor, err := s.store.ReadHeader(request.tipHeight); err == nil {
 		ancestorHash = ancestor.Hash()

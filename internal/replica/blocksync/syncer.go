@@ -6,6 +6,7 @@ package blocksync
 import (
 	"io"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -67,6 +68,8 @@ type Syncer struct {
 	SnapshotIntervalBlocks uint64
 	// IncrementItemCount is the number of items after which the node stores the changes of the state.
 	IncrementItemCount uint64
+	// isWritingRestartSnapshot withholds offers, so that no peer starts to fetch the older snapshot.
+	isWritingRestartSnapshot atomic.Bool
 
 	ctx      *loop.Context
 	chain    Chain
@@ -116,11 +119,6 @@ func New(ctx *loop.Context, d Dependencies) *Syncer {
 func (s *Syncer) Start() {
 	s.updateProver()
 	s.pollWhileBehindCheckpoint()
-}
-
-// ReplaceMissedSnapshot takes the result of chain.TakeStateBeforeTip, once, before any block is finalized.
-func (s *Syncer) ReplaceMissedSnapshot(state *ledger.Snapshot) {
-	s.snapshots.replaceMissedSnapshot(state)
 }
 
 // Request reports that peer claims to have finalized height.
