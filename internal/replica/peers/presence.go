@@ -91,10 +91,11 @@ func (t *Table) handlePresence(peer wire.Peer, message *presence) {
 	if sender == nil {
 		return
 	}
-	hasTakenOver := message.role == RoleActive && sender.role != RoleActive
+	isTakingOver := (message.role == RoleActive && sender.role != RoleActive) ||
+		(message.role == RoleRecovering && sender.role == RoleStandby)
 	t.recordPresence(sender, message)
 	t.SortInstances(peer.Node)
-	if hasTakenOver && t.findPreferred(peer.Node) != sender {
+	if isTakingOver && t.findPreferred(peer.Node) != sender {
 		t.CheckPair(peer.Node)
 	}
 	if message.probe != 0 {
