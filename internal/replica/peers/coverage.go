@@ -53,6 +53,9 @@ func (t *Table) isConnected(node types.NodeID) bool {
 	return t.IsSelf(node) || t.findPreferred(node) != nil
 }
 
+// ListSilentVoters returns the validators that have no vote in the recent blocks. It is read-only.
+func (t *Table) ListSilentVoters() types.Bitmap { return t.silentVoters }
+
 // ListHubs returns the validators that every node is connected to. It is read-only.
 func (t *Table) ListHubs() []types.NodeID {
 	if !t.Demand.IsSparse() {

@@ -2,6 +2,7 @@
 package schedule
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +31,8 @@ type Schedule struct {
 	registry *ledger.Registry
 	// absent validators hold at most a third of the stake.
 	absent types.Bitmap
-	// leaders caches draws by view modulo its length. Lanes share the schedule with the loop.
-	leaders [32]atomic.Pointer[drawnLeader]
+	// leaders caches draws by view. Lanes share the schedule with the loop.
+	leaders [64]atomic.Pointer[drawnLeader]
 }
 
 type drawnLeader struct {
@@ -68,14 +69,29 @@ func isAbsent(registry *ledger.Registry, index types.NodeID) bool {
 // not absent. Nodes with different tips therefore disagree only if they disagree about
 // that validator's absence, and only until they have exchanged their finality proofs.
 func (s *Schedule) FindLeader(view types.View) types.NodeID {
-	entry := &s.leaders[view%types.View(len(s.leaders))]
+	// The first views of all eras would share their entries.
+	const eraOffset = 19
+	entry := &s.leaders[(uint64(view)+eraOffset*view.Era())%uint64(len(s.leaders))]
 	leader := entry.Load()
 	if leader == nil || leader.view != view {
-		seed := types.HashInDomain("leader", &s.drawSeed, new(view))
-		leader = &drawnLeader{view: view, node: DrawByStake(s.Set, seed, 1, s.absent)[0]}
+		leader = &drawnLeader{view: view, node: s.drawLeaders(view, 1, s.absent)[0]}
 		entry.Store(leader)
 	}
 	return leader.node
+}
+
+func (s *Schedule) drawLeaders(view types.View, count int, excluded types.Bitmap) []types.NodeID {
+	return DrawByStake(s.Set, types.HashInDomain("leader", &s.drawSeed, new(view)), count, excluded)
+}
+
+// ListPossibleLeaders returns who may lead view once any of silent have become absent, or have ceased to be.
+func (s *Schedule) ListPossibleLeaders(view types.View, silent types.Bitmap) []types.NodeID {
+	const maxCount = 4
+	drawn := s.drawLeaders(view, maxCount, nil)
+	if index := slices.IndexFunc(drawn, func(node types.NodeID) bool { return !silent.Has(node) }); index >= 0 {
+		return drawn[:index+1]
+	}
+	return drawn
 }
 
 // VerifyLeaderSignature reports whether the transport key of view's leader

@@ -78,3 +78,17 @@ func TestCensoringVotesGainsNoTurns(t *testing.T) {
 		t.Errorf("expected at most %d", blockCount/1000)
 	}
 }
+
+func TestPossibleLeadersIncludeTheLeaderWhoeverOfTheSilentIsAbsent(t *testing.T) {
+	stakes, silent := []uint64{40, 30, 20, 10}, types.NewBitmap(2, 3)
+	before := New(types.Hash{}, newRegistry(stakes, 100, 0, 1, 2, 3))
+	for _, voters := range [][]types.NodeID{{0, 1}, {0, 1, 2}, {0, 1, 3}, {0, 1, 2, 3}} {
+		after := New(types.Hash{}, newRegistry(stakes, 100, voters...))
+		for view := range types.View(200) {
+			possible := types.NewBitmap(before.ListPossibleLeaders(view, silent)...)
+			if leader := after.FindLeader(view); !possible.Has(leader) || possible.Subtract(silent).Count() != 1 {
+				t.Fatalf("with the voters %v, view %d has leader %d, and the possible ones are %08b", voters, view, leader, possible)
+			}
+		}
+	}
+}
