@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
@@ -31,7 +32,7 @@ type sectionSet map[types.Hash]*section
 
 func collectSections(s *state) sectionSet {
 	set := sectionSet{}
-	for _, section := range append(s.listSections(), s.registry.listSections()...) {
+	for _, section := range s.listAllSections() {
 		set[section.hash] = section
 	}
 	return set
@@ -45,19 +46,36 @@ func (set sectionSet) findSection(s *section) *section {
 	return nil
 }
 
-// WriteTo is safe on any goroutine.
-func (i *Increment) WriteTo(destination io.Writer) (int64, error) {
+// listContents returns the sections that the base lacks, and the deltas that the state lacks.
+func (i *Increment) listContents() (sections []*section, deltas []deltaList) {
 	s, known := i.snapshot.state, collectSections(i.base.state)
-	writer := i.snapshot.beginWrite(destination)
-	for _, section := range append(s.listSections(), s.registry.listSections()...) {
-		if known.findSection(section) == nil {
-			writer.writeBytes(section.data)
-		}
-	}
 	record := i.base.lastFlush
 	for height := i.base.Height + 1; height+stripeCount <= s.height; height++ {
 		record = record.next
-		writer.writeSized(record.deltas)
+		deltas = append(deltas, record.deltas)
+	}
+	return slices.DeleteFunc(s.listAllSections(), func(s *section) bool { return known.findSection(s) != nil }), deltas
+}
+
+// CountBytes returns what WriteTo writes, apart from the manifest and the lengths.
+func (i *Increment) CountBytes() int {
+	sections, deltas := i.listContents()
+	sizeBytes := countSectionBytes(sections)
+	for _, blockDeltas := range deltas {
+		sizeBytes += len(blockDeltas)
+	}
+	return sizeBytes
+}
+
+// WriteTo is safe on any goroutine.
+func (i *Increment) WriteTo(destination io.Writer) (int64, error) {
+	sections, deltas := i.listContents()
+	writer := i.snapshot.beginWrite(destination)
+	for _, section := range sections {
+		writer.writeBytes(section.data)
+	}
+	for _, blockDeltas := range deltas {
+		writer.writeSized(blockDeltas)
 	}
 	return writer.finish()
 }

@@ -26,7 +26,7 @@ const (
 	maxManifestBytes         = 4 << 20
 	maxSnapshotIOBytes       = 256 << 10
 	manifestLengthBytes      = 4
-	sectionsPerTask          = 32
+	minParallelSectionBytes  = 1 << 20
 	// Below minSharedSectionBytes, a block's IDs cost less to write again than to refer to.
 	minSharedSectionBytes = 1 << 10
 )
@@ -62,6 +62,18 @@ func (l *Ledger) Snapshot() *Snapshot {
 		snapshot.pageCounts = append(snapshot.pageCounts, array.countPages())
 	}
 	return snapshot
+}
+
+// EstimateBytes returns an approximate upper bound of what WriteTo writes.
+func (s *Snapshot) EstimateBytes() (sizeBytes int) {
+	pageBytes := stateproof.PageBytes
+	if s.state.registry.Rules().HasSectionParts {
+		pageBytes = typicalPackedPageBytes
+	}
+	for _, pageCount := range s.pageCounts {
+		sizeBytes += int(pageCount) * pageBytes
+	}
+	return sizeBytes + countSectionBytes(s.state.listAllSections())
 }
 
 func (s *state) selectMagic() string {
@@ -249,13 +261,22 @@ func readSections(source io.Reader, sections []*section, known sectionSet) error
 		}
 		return false
 	})
+	taskSize := max(len(sections), 1)
+	if countSectionBytes(sections) >= minParallelSectionBytes {
+		taskSize = 1
+	}
+	parallel.ForChunks(sections, taskSize, func(task []*section) {
+		for _, section := range task {
+			section.data = make([]byte, section.sizeBytes)
+			touchMemory(section.data)
+		}
+	})
 	for _, section := range sections {
-		section.data = make([]byte, section.sizeBytes)
 		if _, err := io.ReadFull(source, section.data); err != nil {
 			return err
 		}
 	}
-	return parallel.CheckChunks(sections, sectionsPerTask, func(task []*section) error {
+	return parallel.CheckChunks(sections, taskSize, func(task []*section) error {
 		for _, section := range task {
 			expected := section.hash
 			if section.seal(); section.hash != expected {
@@ -264,4 +285,12 @@ func readSections(source io.Reader, sections []*section, known sectionSet) error
 		}
 		return nil
 	})
+}
+
+// touchMemory takes the page faults of new memory, which are most of the time of a Restore. Other cores can share that work.
+func touchMemory(memory []byte) {
+	const osPageBytes = 4096
+	for offset := 0; offset < len(memory); offset += osPageBytes {
+		memory[offset] = 0
+	}
 }

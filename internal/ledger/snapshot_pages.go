@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/internal/format/stateproof"
 )
 
@@ -20,6 +21,8 @@ const (
 	groupBytes     = 8 * valuesPerGroup
 	// maxPackedPageBytes includes 8 bytes of slack, because each value is stored and loaded as a whole word.
 	maxPackedPageBytes = 1 + balancesPerPage/valuesPerGroup*(1+groupBytes) + 8
+	// typicalPackedPageBytes is the mean of a page of balances and one of entry counts.
+	typicalPackedPageBytes = 3 * balancesPerPage
 	// pagesPerCopy bounds for how long the writer of a snapshot blocks a flush.
 	pagesPerCopy = 64
 )
@@ -102,10 +105,10 @@ func readBalances(source io.Reader, registry *Registry) (*balanceTable, error) {
 	balances := newBalanceTable()
 	balances.grow(registry.balanceCount)
 	bufferBytes := min(maxSnapshotIOBytes, int(balances.arrays[0].countPages())*stateproof.PageBytes)
-	reader := bufio.NewReaderSize(source, bufferBytes)
+	reader := pageReader{Reader: bufio.NewReaderSize(source, bufferBytes), isPacked: registry.Rules().HasSectionParts}
 	for _, array := range balances.listArrays(registry.Rules()) {
 		for offset := range array.countPages() {
-			if err := array.readPage(reader, offset, registry.Rules().HasSectionParts); err != nil {
+			if err := reader.readPage(array, offset); err != nil {
 				return nil, fmt.Errorf("page %d: %w", array.firstPage+offset, err)
 			}
 		}
@@ -124,16 +127,46 @@ func checkEnd(source io.Reader) error {
 	return nil
 }
 
-func (a *pageArray) readPage(reader *bufio.Reader, offset uint32, isPacked bool) error {
-	switch marker, err := reader.ReadByte(); {
-	case err != nil || marker == 0:
-		return err
-	case marker > 1:
-		return fmt.Errorf("marker is %d, expected 0 or 1", marker)
-	case isPacked:
-		return readPackedPage(reader, a.editPage(offset))
+type pageReader struct {
+	*bufio.Reader
+	isPacked bool
+	// spareChunks are allocated and unused, and usedCount are in arrays.
+	spareChunks []*chunk
+	usedCount   int
+}
+
+// takeChunk allocates chunks in growing batches, on all cores.
+func (r *pageReader) takeChunk() *chunk {
+	const maxBatchSize, chunksPerTask = 512, 32
+	if len(r.spareChunks) == 0 {
+		r.spareChunks = make([]*chunk, min(r.usedCount/8+1, maxBatchSize))
+		parallel.ForChunks(r.spareChunks, chunksPerTask, func(task []*chunk) {
+			for index := range task {
+				task[index] = new(chunk)
+				for offset := range task[index] {
+					touchMemory(task[index][offset][:])
+				}
+			}
+		})
 	}
-	_, err := io.ReadFull(reader, a.editPage(offset)[:])
+	taken := r.spareChunks[0]
+	r.spareChunks, r.usedCount = r.spareChunks[1:], r.usedCount+1
+	return taken
+}
+
+func (r *pageReader) readPage(array *pageArray, offset uint32) error {
+	if marker, err := r.ReadByte(); err != nil || marker == 0 {
+		return err
+	} else if marker > 1 {
+		return fmt.Errorf("marker is %d, expected 0 or 1", marker)
+	}
+	if !array.isAllocated(offset) {
+		array.chunks[offset/pagesPerChunk] = r.takeChunk()
+	}
+	if r.isPacked {
+		return readPackedPage(r.Reader, array.editPage(offset))
+	}
+	_, err := io.ReadFull(r, array.editPage(offset)[:])
 	return err
 }
 

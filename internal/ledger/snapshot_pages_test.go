@@ -17,8 +17,9 @@ func TestPackedPageKeepsValuesOfEverySize(t *testing.T) {
 		}
 		var restored pageArray
 		restored.growPages(balancesPerPage)
-		reader := bufio.NewReader(bytes.NewReader(encodePage(new([maxPackedPageBytes]byte), &original, true)))
-		if err := restored.readPage(reader, 0, true); err != nil || checkEnd(reader) != nil || *restored.getPage(0) != original {
+		encoded := encodePage(new([maxPackedPageBytes]byte), &original, true)
+		reader := pageReader{Reader: bufio.NewReader(bytes.NewReader(encoded)), isPacked: true}
+		if err := reader.readPage(&restored, 0); err != nil || checkEnd(reader) != nil || *restored.getPage(0) != original {
 			t.Fatalf("a page with values of %d bits was restored wrongly, with error %v", maxBits, err)
 		}
 	}

@@ -34,7 +34,7 @@ func selectLayout(rules *types.Rules, layout *stateproof.RecordLayout) *statepro
 // seal computes the commitment. It also drops spare capacity, since a section
 // is retained for many blocks.
 func (s *section) seal() {
-	if cap(s.data) > len(s.data)+len(s.data)/8 {
+	if cap(s.data) > len(s.data)+len(s.data)/32 {
 		s.data = bytes.Clone(s.data)
 	}
 	preimage := s.data
@@ -119,6 +119,18 @@ func (s *state) listSections() []*section {
 		sections = append(sections, &block.digests)
 	}
 	return sections
+}
+
+// listAllSections also returns the sections to which the registry section commits.
+func (s *state) listAllSections() []*section {
+	return append(s.listSections(), s.registry.listSections()...)
+}
+
+func countSectionBytes(sections []*section) (sizeBytes int) {
+	for _, section := range sections {
+		sizeBytes += int(section.sizeBytes)
+	}
+	return sizeBytes
 }
 
 // seal computes the root, once. The state is immutable afterwards. balances with

@@ -7,9 +7,6 @@ import (
 	"marlowe.example/marrow/internal/replica/blocksync"
 )
 
-// snapshotBytesPerSlot finishes the state of 200,000 transfers/s within its interval.
-const snapshotBytesPerSlot = 24 << 20
-
 // paceSnapshot spreads a snapshot over many slots. All validators write theirs at the
 // same height, so at full speed they would all be late together.
 // A node that recovers has no block to be late for, and restored peers may wait for its snapshot.
@@ -17,6 +14,6 @@ func (n *node) paceSnapshot() {
 	if published := n.report.Load(); published == nil || published.status.State == apitypes.StateRecovering {
 		return
 	}
-	time.Sleep(n.replica.Context.Slot / (snapshotBytesPerSlot / blocksync.SnapshotStepBytes))
+	time.Sleep(n.replica.Context.Slot / blocksync.SnapshotStepsPerSlot)
 	n.loop.yield()
 }

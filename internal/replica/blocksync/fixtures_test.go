@@ -124,7 +124,7 @@ func (c *cluster) finalizeBlocks(node *testNode, source *testchain.Chain, height
 		if blocks = append(blocks, event.Block); event.Proof.IsFinal() {
 			isDone := false
 			node.chain.Import(blocks, event.Proof.Certificates, func(err error) { isDone = testnet.Must(true, err) })
-			c.RunUntil(time.Minute, func() bool { return isDone && !node.snapshots.isWriting })
+			c.RunUntil(time.Minute, func() bool { return isDone && !node.snapshots.isWriting && node.snapshots.pendingIncrementCount == 0 })
 			blocks = nil
 		}
 	}

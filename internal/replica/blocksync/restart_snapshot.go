@@ -10,12 +10,9 @@ func (s *Syncer) WriteRestartSnapshot(state *ledger.Snapshot) {
 	if state == nil || s.countItemsSinceSnapshot(state.Height) < maxItemCount {
 		return
 	}
-	s.snapshots.isWriting = true
+	s.snapshots.isWriting, s.snapshots.base = true, state
 	s.isWritingRestartSnapshot.Store(true)
-	s.snapshots.writeState(state, func(state *ledger.Snapshot) error {
-		defer s.isWritingRestartSnapshot.Store(false)
-		return s.snapshots.writeSnapshot(state)
-	})
+	s.snapshots.writeSnapshot(state, func() { s.isWritingRestartSnapshot.Store(false) })
 }
 
 // countItemsSinceSnapshot counts the items after the newest snapshot through lastHeight, for at most the

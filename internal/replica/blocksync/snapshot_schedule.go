@@ -2,15 +2,11 @@ package blocksync
 
 import (
 	"errors"
-	"io"
-	"slices"
 	"time"
 
-	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/storage/blockstore"
-	"marlowe.example/marrow/types"
 )
 
 const (
@@ -35,10 +31,13 @@ type snapshotSchedule struct {
 	// itemCounts has one sum per interval since the last multiple of the longest distance.
 	itemCounts       [maxSnapshotIntervals]uint64
 	isDue, isWriting bool
-	// base is the state of the last snapshot or increment, or nil if this process has not written that.
+	// base is the state of the last snapshot or increment that this process has started to write, or nil.
 	// unsavedItemCount is the number of items since then.
 	base             *ledger.Snapshot
 	unsavedItemCount uint64
+	// hasIncrement is set if an increment has followed the last snapshot. pendingIncrementCount are not yet written.
+	hasIncrement          bool
+	pendingIncrementCount int
 }
 
 // isSnapshotHeight counts a block. At a multiple of 2^k intervals, a snapshot is due
@@ -70,54 +69,66 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 		s.isDue = true
 	}
 	s.unsavedItemCount += uint64(event.Block.Header.OutcomeCount)
-	switch base := s.base; {
-	case s.isWriting || len(event.Proof.Ancestors) > 0:
-	case s.isDue:
-		s.isDue = false
-		s.saveState(s.drawWriteDelay, s.writeSnapshot)
-	case base != nil && s.unsavedItemCount >= s.IncrementItemCount:
-		s.saveState(func() time.Duration { return 0 }, func(snapshot *ledger.Snapshot) error {
-			return s.writeIncrement(base, snapshot)
+	needsIncrement := s.base != nil && s.unsavedItemCount >= s.IncrementItemCount
+	switch {
+	case len(event.Proof.Ancestors) > 0:
+	case s.isDue && !s.isWriting:
+		s.isDue, s.isWriting = false, true
+		// A snapshot takes many slots. Until it is complete, a start needs increments that lead from the previous one.
+		s.captureState(needsIncrement || s.hasIncrement, func(snapshot *ledger.Snapshot) {
+			s.ctx.After(s.drawWriteDelay(), func() { s.writeSnapshot(snapshot, func() {}) })
 		})
+		s.hasIncrement = false
+	case needsIncrement && s.pendingIncrementCount == 0:
+		s.captureState(true, func(*ledger.Snapshot) {})
+		s.hasIncrement = true
 	}
 }
 
-// saveState calls write, off the loop, with the committed state.
-func (s *snapshotSchedule) saveState(drawDelay func() time.Duration, write func(*ledger.Snapshot) error) {
-	s.isWriting, s.base, s.unsavedItemCount = true, nil, 0
+// captureState makes the committed state the base, and passes it to done.
+func (s *snapshotSchedule) captureState(writesIncrement bool, done func(*ledger.Snapshot)) {
+	s.unsavedItemCount = 0
 	var snapshot *ledger.Snapshot
 	s.ctx.Run(loop.LaneExecute, func() { snapshot = s.ledger.Snapshot() }, func() {
-		s.ctx.After(drawDelay(), func() { s.writeState(snapshot, write) })
+		if writesIncrement && s.base != nil {
+			s.writeIncrement(s.base, snapshot)
+		}
+		s.base = snapshot
+		done(snapshot)
 	})
 }
 
-// writeState requires isWriting, and clears it afterwards.
-func (s *snapshotSchedule) writeState(snapshot *ledger.Snapshot, write func(*ledger.Snapshot) error) {
-	s.ctx.RunChecked(loop.LaneSnapshot, func() error { return write(snapshot) }, func(err error) {
+// writeSnapshot requires isWriting. It clears that afterwards, and calls done.
+func (s *snapshotSchedule) writeSnapshot(snapshot *ledger.Snapshot, done func()) {
+	// A snapshot of any size is complete within the shortest interval.
+	const maxStepCount = defaultSnapshotIntervalBlocks * SnapshotStepsPerSlot / 3
+	paced := s.newPacedState(snapshot, snapshot.EstimateBytes()/maxStepCount)
+	write := func() error { return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, paced) }
+	s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {
 		s.isWriting = false
-		switch {
-		case err == nil:
-			s.base = snapshot
-		case errors.Is(err, blockstore.ErrIndirectFinality):
+		if done(); errors.Is(err, blockstore.ErrIndirectFinality) {
 			s.isDue = true
-		case !errors.Is(err, errNoIncrement):
+		} else {
 			s.handleStoreError(err)
 		}
 	})
 }
 
-func (s *snapshotSchedule) writeSnapshot(snapshot *ledger.Snapshot) error {
-	return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, &yieldingSnapshot{state: snapshot, yield: s.yield})
-}
-
-var errNoIncrement = errors.New("the state does not descend from the base of the increment")
-
-func (s *snapshotSchedule) writeIncrement(base, snapshot *ledger.Snapshot) error {
+// writeIncrement leaves a gap after an error. A start then executes the blocks from there on.
+func (s *snapshotSchedule) writeIncrement(base, snapshot *ledger.Snapshot) {
+	const maxStepCount = SnapshotStepsPerSlot / 4
 	increment := snapshot.BuildIncrement(base)
 	if increment == nil {
-		return errNoIncrement
+		return
 	}
-	return s.store.WriteIncrement(base.Height, snapshot.Height, &yieldingSnapshot{state: increment, yield: s.yield})
+	s.pendingIncrementCount++
+	s.ctx.RunChecked(loop.LaneIncrement, func() error {
+		paced := s.newPacedState(increment, increment.CountBytes()/maxStepCount)
+		return s.store.WriteIncrement(base.Height, snapshot.Height, paced)
+	}, func(err error) {
+		s.pendingIncrementCount--
+		s.handleStoreError(err)
+	})
 }
 
 // drawWriteDelay keeps the validators of a crowded host from writing to its disk at the same time.
@@ -127,37 +138,4 @@ func (s *snapshotSchedule) drawWriteDelay() time.Duration {
 		return 0
 	}
 	return time.Duration(s.ctx.Random().Int64N(int64(s.SnapshotIntervalBlocks) * int64(s.ctx.Slot) / intervalDivisor))
-}
-
-// SnapshotStepBytes is the most that is written between two calls of Dependencies.Yield.
-const SnapshotStepBytes = 256 << 10
-
-// yieldingSnapshot calls yield before each write of state.
-type yieldingSnapshot struct {
-	state  io.WriterTo
-	yield  func()
-	output io.Writer
-}
-
-func (s *yieldingSnapshot) WriteTo(output io.Writer) (int64, error) {
-	s.output = output
-	return s.state.WriteTo(s)
-}
-
-// BeginSection implements ledger.SectionWriter.
-func (s *yieldingSnapshot) BeginSection(hash types.Hash, sizeBytes int) (isStored bool, _ error) {
-	sections, hasSections := s.output.(ledger.SectionWriter)
-	assert.That(hasSections, "output of type %T is no ledger.SectionWriter", s.output)
-	return sections.BeginSection(hash, sizeBytes)
-}
-
-func (s *yieldingSnapshot) Write(data []byte) (writtenBytes int, err error) {
-	for step := range slices.Chunk(data, SnapshotStepBytes) {
-		s.yield()
-		count, err := s.output.Write(step)
-		if writtenBytes += count; err != nil {
-			return writtenBytes, err
-		}
-	}
-	return writtenBytes, nil
 }

@@ -57,7 +57,7 @@ type Dependencies struct {
 	OnConflict func(wire.Peer)
 	// FindCheckpointAhead returns the trusted checkpoint while its era is ahead of the chain's.
 	FindCheckpointAhead func() *trust.Checkpoint
-	// Yield, unless nil, is called, off the loop, between the writes of a snapshot.
+	// Yield, unless nil, is called, off the loop, between the steps of writing a snapshot. See SnapshotStepsPerSlot.
 	Yield func()
 }
 

@@ -46,6 +46,8 @@ const (
 	LaneSync
 	// LaneSnapshot writes state snapshots.
 	LaneSnapshot
+	// LaneIncrement writes the changes of the state between snapshots.
+	LaneIncrement
 	// LaneDigestStore asks a digest store that has failed whether it answers again.
 	LaneDigestStore
 	// LaneLookup is the first of ShardCount lanes for the ID lookups of peers, which can wait for the archive.
