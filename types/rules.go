@@ -99,7 +99,7 @@ type Rules struct {
 	SharedIncarnationIntervalBlocks uint64
 	// MaxBlockBytes bounds the parameter max_block_bytes.
 	MaxBlockBytes uint64
-	// HasGrowingWindows lets a busy disseminator have more unordered batches, which earlier releases refuse.
+	// HasGrowingWindows lets busy disseminators and ingress nodes have more bytes in flight, which earlier releases refuse.
 	HasGrowingWindows bool
 	// HasSparseMesh is set if a node connects only to the peers that it needs, and broadcast trees follow a sparse graph.
 	HasSparseMesh bool

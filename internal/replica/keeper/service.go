@@ -47,6 +47,8 @@ func New(ctx *loop.Context, dependencies Dependencies) *Keeper {
 	k := &Keeper{Dependencies: dependencies, ctx: ctx, sourceHistory: newSourceHistory()}
 	resolver.Serve(k.Resolver, resolver.Service[request]{
 		Kind: wire.KindAttestationRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerPeer,
+		// A requester asks other keepers by itself, and a refusal can fail its collection.
+		BacklogWait: ctx.Tuning().Fetch.LookupTimeout * 3 / 4, MaxWait: ctx.Tuning().Fetch.LookupTimeout,
 		SelectShard: k.SelectShard, Handle: k.serveRequest,
 	})
 	return k

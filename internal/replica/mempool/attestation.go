@@ -17,6 +17,8 @@ type isolation uint8
 
 const (
 	isolationNone isolation = iota
+	// isolationArchive still shares bundles, because its member has no other keeper than the archive nodes.
+	isolationArchive
 	isolationMember
 	isolationTransaction
 )
@@ -79,26 +81,42 @@ func (p *Pool) selectBundleKeys(entries []*entry) (getKey func(*entry) bundleKey
 	if !registry.NextVersion().Rules().HasKeepers {
 		return func(*entry) bundleKey { return bundleKey{} }
 	}
-	isLocal := map[string]bool{}
-	var remoteMembers []string
-	for _, next := range entries {
-		member := next.transaction.MemberName
-		if _, isKnown := isLocal[member]; !isKnown {
-			if isLocal[member] = p.keepers.CanAttestLocally(member); !isLocal[member] {
-				remoteMembers = append(remoteMembers, member)
-			}
-		}
-	}
-	mixesMembers := len(remoteMembers) > 1 && p.keepers.PrefersArchiveNodes(remoteMembers)
+	isMixed := p.selectMixedMembers(entries)
 	return func(next *entry) bundleKey {
 		switch {
 		case !registry.NeedsKeeper(&next.transaction.RawTransaction):
 			return bundleKey{}
-		case mixesMembers && next.isolation == isolationNone && !isLocal[next.transaction.MemberName]:
+		case next.isolation <= isolationArchive && isMixed[next.transaction.MemberName]:
 			return bundleKey{needsKeeper: true}
 		}
 		return bundleKey{needsKeeper: true, member: next.transaction.MemberName}
 	}
+}
+
+// selectMixedMembers says for each member of entries whether it shares bundles for the archive nodes. Members
+// without a node do so even while those are late, because a bundle for each would multiply their requests.
+func (p *Pool) selectMixedMembers(entries []*entry) map[string]bool {
+	isMixed := map[string]bool{}
+	var remoteMembers []string
+	for _, next := range entries {
+		member := next.transaction.MemberName
+		if _, isKnown := isMixed[member]; !isKnown {
+			if isMixed[member] = false; !p.keepers.CanAttestLocally(member) {
+				remoteMembers = append(remoteMembers, member)
+			}
+		}
+	}
+	if len(remoteMembers) > 1 {
+		mixesAll := p.keepers.PrefersArchiveNodes(remoteMembers)
+		for _, member := range remoteMembers {
+			isMixed[member] = mixesAll || !p.hasNode(member)
+		}
+	}
+	return isMixed
+}
+
+func (p *Pool) hasNode(member string) bool {
+	return len(p.keepers.Chain.Registry().ListMemberNodes(member)) > 0
 }
 
 // attestBundles sends bundles once they have their attestations.
@@ -149,8 +167,13 @@ func (p *Pool) flushBundles() {
 		}
 		return !unsent.isAttesting()
 	})
-	for part := range slices.Chunk(ready, maxBundlesPerMessage) {
-		p.sendBundles(part)
+	for len(ready) > 0 {
+		count := 0
+		for sizeBytes := 0; count < min(len(ready), maxBundlesPerMessage) && sizeBytes < fullMessageBytes; count++ {
+			sizeBytes += ready[count].sizeBytes
+		}
+		p.sendBundles(ready[:count])
+		ready = ready[count:]
 	}
 }
 
@@ -169,18 +192,25 @@ func (p *Pool) countUnsentBundleBytes() (totalBytes, timelyBytes int) {
 	return totalBytes, timelyBytes
 }
 
+func (p *Pool) selectIsolation(failed *entry, usedIDs map[types.IDDigest]bool) isolation {
+	switch {
+	case slices.ContainsFunc(failed.transaction.IDs, func(id types.IDDigest) bool { return usedIDs[id] }):
+		return isolationTransaction
+	case len(usedIDs) > 0 || p.hasNode(failed.transaction.MemberName):
+		return isolationMember
+	}
+	return isolationArchive
+}
+
 // requeueUnattested repeats at once what a smaller bundle may help, and the rest after a delay.
 func (p *Pool) requeueUnattested(failed *bundle, usedIDs map[types.IDDigest]bool) {
-	isUsed := func(id types.IDDigest) bool { return usedIDs[id] }
 	for _, pending := range failed.entries {
 		if !pending.isUnresolved() {
 			continue
 		}
-		hasUsedID := len(usedIDs) > 0 && slices.ContainsFunc(pending.transaction.IDs, isUsed)
-		if pending.isolation = max(pending.isolation, isolationMember); hasUsedID {
-			pending.isolation = isolationTransaction
-		}
-		if failed.member == "" || (len(usedIDs) > 0 && len(failed.entries) > 1) {
+		previous := pending.isolation
+		pending.isolation = max(previous, p.selectIsolation(pending, usedIDs))
+		if (failed.member == "" && pending.isolation > previous) || (len(usedIDs) > 0 && len(failed.entries) > 1) {
 			pending.isSent = false
 			p.queueEntry(pending)
 			continue

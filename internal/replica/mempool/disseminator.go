@@ -99,7 +99,8 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	expiresAt := d.ctx.Elapsed() + timeout
 	for index, received := range message.bundles {
 		usedBytes := d.senderBytes[sender.Node]
-		if len(received.transactions) == 0 || usedBytes >= 2*d.tuning.MaxForwardedBytes || (d.sizeBytes >= d.tuning.MaxQueuedBytes && usedBytes >= shareBytes) {
+		exceedsShare := d.sizeBytes >= d.tuning.MaxQueuedBytes && usedBytes >= shareBytes
+		if len(received.transactions) == 0 || usedBytes >= 2*getMaxForwardedBytes(d.ctx, d.turn) || exceedsShare {
 			droppedBytes += len(received.transactions)
 			continue
 		}

@@ -176,7 +176,7 @@ func (p *Pool) getForwardableBytes() int {
 	bundleBytes, inFlightBytes := p.tuning.BundleBytes, p.window.inFlightBytes
 	unsentBytes, timelyBytes := p.countUnsentBundleBytes()
 	freeBytes := p.window.getFreeBytes(p.tuning.MinForwardedBytes/len(p.turn.Set.Validators()), bundleBytes)
-	maxBytes := min(p.tuning.MaxForwardedBytes, p.batches.EstimateFullBlockBytes()/4)
+	maxBytes := min(getMaxForwardedBytes(p.ctx, p.turn), p.batches.EstimateFullBlockBytes()/4)
 	return min(max(freeBytes, bundleBytes-inFlightBytes)-timelyBytes, maxBytes-inFlightBytes-unsentBytes)
 }
 

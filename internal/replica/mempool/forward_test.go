@@ -242,3 +242,32 @@ func TestLargeSubmissionEndsTheLongerCollection(t *testing.T) {
 		t.Error("the node has forwarded nothing after its collection delay")
 	}
 }
+
+func TestWindowOfABusyNetworkGrowsAndItsMessagesStayWithinTheirLimit(t *testing.T) {
+	c := newCluster(nil)
+	for _, n := range c.nodes {
+		n.Context.LastBlockBytes = 160 << 20
+	}
+	ingress, forwardedBytes := c.getIngress(1), 0
+	ingress.pool.window.creditBytes = 32 << 20
+	for _, disseminator := range c.nodes {
+		if disseminator != c.getDisseminator() {
+			ingress.Context.BlockNode(disseminator.Peer.Node, ErrFull)
+		}
+	}
+	c.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindTransactions {
+			if forwardedBytes += len(message.Payload); len(message.Payload) > message.Kind.MaxBytes() {
+				t.Errorf("a message has %d bytes, the limit is %d", len(message.Payload), message.Kind.MaxBytes())
+			}
+		}
+		return message.Kind != wire.KindAcknowledgments
+	}
+	const backlogBytes = 6 << 20
+	if err := c.addBacklog(ingress, int(ingress.Peer.Node), backlogBytes); err != nil {
+		t.Fatal(err)
+	}
+	if c.RunFor(c.slot / 4); forwardedBytes < backlogBytes {
+		t.Errorf("%d bytes are forwarded without an acknowledgment, expected at least %d", forwardedBytes, backlogBytes)
+	}
+}

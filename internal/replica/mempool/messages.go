@@ -9,8 +9,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxBundlesPerMessage exceeds what fits in a forwarding window.
-const maxBundlesPerMessage = 512
+const (
+	// maxBundlesPerMessage exceeds what fits in the smallest forwarding window.
+	maxBundlesPerMessage = 512
+	// A message ends with the bundle that reaches fullMessageBytes, and so stays within the limit of its kind.
+	fullMessageBytes = 2 << 20
+)
 
 // forwardedBundle is transactions that stay together in one batch.
 type forwardedBundle struct {

@@ -6,10 +6,21 @@ import (
 
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
 )
 
 // targetRoundTrips exceeds what a batch's hops and its confirmation take.
 const targetRoundTrips = 3
+
+// getMaxForwardedBytes bounds the window of one ingress node. In a busy network it covers what the
+// whole network settles while an attestation and an acknowledgment take 1/16 slot.
+func getMaxForwardedBytes(ctx *loop.Context, turn schedule.Turn) int {
+	maxBytes := ctx.Tuning().Batches.MaxForwardedBytes
+	if turn.GetNextRules().HasGrowingWindows {
+		return max(maxBytes, ctx.LastBlockBytes/16)
+	}
+	return maxBytes
+}
 
 // congestionWindow limits the bytes that are sent and not yet delivered. Without it, a backlog
 // would wait in the queues of all connections, where it delays votes and segments.

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -18,6 +19,8 @@ type Service[T any] struct {
 	Class Class
 	// MaxQueuedPerNode bounds the requests of one node that wait. The others are refused.
 	MaxQueuedPerNode int
+	// BacklogWait, unless 0, replaces tuning.Fetch.MaxServerWait.
+	BacklogWait time.Duration
 	// SelectShard, unless nil, divides the nodes into up to loop.ShardCount groups that are served concurrently.
 	SelectShard func(node types.NodeID) int
 	// IsBulk, unless nil, selects the requests that have a further shard, so that they delay no others.
@@ -73,7 +76,8 @@ func Serve[T any, P codec.Pointer[T]](r *Resolver, service Service[T]) {
 func (s *server[T]) enqueueRequest(peer wire.Peer, request *T, respond func(codec.Value)) {
 	ctx, uplink := s.resolver.ctx, &s.resolver.uplink
 	queuedCount := s.queues[0].CountValues(peer.Node) + s.queues[1].CountValues(peer.Node)
-	isBacklogged := max(s.lastWait, uplink.getDelay(s.Class)) > s.resolver.tuning.MaxServerWait
+	backlogWait := cmp.Or(s.BacklogWait, s.resolver.tuning.MaxServerWait)
+	isBacklogged := max(s.lastWait, uplink.getDelay(s.Class)) > backlogWait
 	if queuedCount >= s.MaxQueuedPerNode || (queuedCount > 0 && isBacklogged) || uplink.hasExceededShare(peer.Node) {
 		ctx.SetMessageCost(s.resolver.tuning.MinChargedBytes)
 		respond(&Envelope{IsRefused: true})

@@ -49,9 +49,11 @@ func (u *uplink) getWorkDelay(lane loop.Lane) time.Duration {
 
 func (u *uplink) chargeWork(class Class, lane loop.Lane, workTime time.Duration) {
 	now, divisor := u.ctx.Elapsed(), 0
-	if u.isSaturated() {
+	// Attestations are part of every payment, so a saturated keeper that starved them would saturate its peers.
+	isKeeperLane := lane >= loop.LaneKeeper && lane < loop.LaneKeeper+loop.ShardCount
+	if isSaturated := u.isSaturated(); isSaturated && !isKeeperLane {
 		divisor = u.tuning.SaturatedWorkDivisor
-	} else if class == Background {
+	} else if isSaturated || class == Background {
 		divisor = u.tuning.WorkDivisor
 	}
 	u.workBudgets[lane].Charge(now, workTime*time.Duration(divisor))

@@ -32,6 +32,8 @@ const (
 type Config struct {
 	Seed   uint64
 	Stakes []uint64
+	// MemberCount, if above the number of validators, adds members without a node.
+	MemberCount int
 	// GenesisVersion and UnbondingBlocks default to the defaults of genesis.
 	GenesisVersion  uint32
 	UnbondingBlocks uint64
@@ -130,6 +132,7 @@ func NewCluster(config Config) *Cluster {
 	c := &Cluster{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), Counters: Counters{}, archiveFS: vfs.NewMem()}
 	c.Network = testnet.New(testnet.Config{
 		Seed: config.Seed, Stakes: config.Stakes, Slot: Slot, AccountsPerMember: accountsPerMember,
+		MemberCount: config.MemberCount,
 		Edit: func(genesis *types.Genesis) {
 			genesis.Version = cmp.Or(config.GenesisVersion, genesis.Version)
 			genesis.ArchiveNodes = listArchiveNodes(config.ArchiveNodeCount)

@@ -112,6 +112,24 @@ func TestAttestationsTakeTheFewestRequests(t *testing.T) {
 	}
 }
 
+func TestFailedBundleOfMembersWithoutNodesIsRepeatedWhole(t *testing.T) {
+	t.Parallel()
+	const memberCount, archiveNodeCount = 40, 5
+	s := NewScript(t, Config{Stakes: keeperStakes, MemberCount: len(keeperStakes) + memberCount})
+	requestCount, undo := s.countMessages(wire.KindAttestationRequest), keeperFaults["silence"](s, s.Hosts...)
+	var payments []*request
+	for index := range memberCount {
+		payments = append(payments, s.signPayment(len(keeperStakes)+index, "a"))
+		s.Hosts[9].submitRequest(payments[index])
+	}
+	s.WaitWithin(normalWait, "requests to all archive nodes", func() bool { return *requestCount >= archiveNodeCount })
+	s.RunFor(Slot / 8)
+	undo()
+	if s.settlePayments(s.Hosts[9], payments...); *requestCount > 2*archiveNodeCount {
+		t.Errorf("two attempts took %d requests, expected at most %d", *requestCount, 2*archiveNodeCount)
+	}
+}
+
 // keeperFaults make hosts useless as keepers until undo is called.
 var keeperFaults = map[string]func(s *Script, hosts ...*Host) (undo func()){
 	"gap":    func(_ *Script, hosts ...*Host) func() { return replaceIDs(missingIDs{}, hosts...) },
