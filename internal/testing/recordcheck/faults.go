@@ -292,12 +292,11 @@ func runSecondHosts(_ int, hold time.Duration) {
 	setBlockedLinks(nil)
 	time.Sleep(hold / 2)
 	focusNode.Store(int64(primaries[0]))
+	// The copies may have taken over. A takeover needs over half of the stake to stay registered, so they stop in turn.
 	for _, primary := range primaries {
 		stopNode(firstColdHost+primary, syscall.SIGKILL)
 		clearTmpfs(firstColdHost + primary)
 		must(0, os.RemoveAll(getHome(firstColdHost+primary)))
-	}
-	for _, primary := range primaries {
 		waitUntil(time.Minute, func() bool { return instances[primary].getState() == "active" })
 		waitUntilRecovered(primary, startHeight)
 	}
