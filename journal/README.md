@@ -74,6 +74,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [The simulator](simulator.md)
 - [Proofs that skip eras](skipping-eras.md)
 - [Snapshots that share their IDs, and capacity with compressed batches](snapshot-packs-and-capacity.md)
+- [Connections on demand, and trees in a sparse graph](sparse-mesh.md)
 - [Stable IDs in tables](stable-ids.md)
 - [Staged dials](staged-dials.md)
 - [State root](state-root.md)
@@ -301,6 +302,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [A valid message was refused while a killed run's payment settled](receipt-between-two-lookups.md)
 - [A restored validator recovered in an ended era, and forked the next one](recovery-in-an-ended-era.md)
 - [A restarted validator could not recover through relays](recovery-through-relays.md)
+- [A proxy hid a dead path](proxy-hid-a-dead-path.md)
 - [Some refused messages had no status report](refused-message-without-an-answer.md)
 - [One refused start of commit c1218f3 made the blocks since the upgrade unreachable](refused-rollback-skipped-blocks.md)
 - [A final refusal in the second pass exited with 3](refused-second-pass-exited-with-3.md)
