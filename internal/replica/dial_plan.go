@@ -38,7 +38,8 @@ func (r *Replica) BuildDialPlan() wire.DialPlan {
 func (r *Replica) requestConnections() {
 	demand, registry := r.Peers.Demand, r.Chain.Registry()
 	self, isListed := r.Peers.Self()
-	// The own tip's validators may no longer exist. And any node can hold the vote that conflicts with an overdue one (rule 17).
+	// The own tip's validators may no longer exist. And any node can hold the vote
+	// that conflicts with an overdue one (rule 17).
 	if !isListed || r.isBehindCheckpoint() || r.Enforcer.HasOverdueVotes() {
 		demand.RequestAll()
 	}
@@ -47,8 +48,8 @@ func (r *Replica) requestConnections() {
 			demand.Request(node.ID)
 		}
 	}
-	demand.Request(slices.Concat(r.Peers.ListHubs(), registry.ListActingArchiveNodes(), r.Peers.ListNeededLandmarks())...)
-	demand.Request(r.Pool.ListNeededDisseminators()...)
+	demand.Request(slices.Concat(r.Peers.ListHubs(), registry.ListActingArchiveNodes())...)
+	demand.Request(slices.Concat(r.Peers.ListNeededLandmarks(), r.Pool.ListNeededDisseminators())...)
 	if byStake, count := r.Peers.ListByStake(), r.advanceWidening(); count > len(byStake) {
 		demand.RequestAll()
 	} else {

@@ -168,7 +168,8 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 			continue
 		}
 		backoff := max(target.nextDialAt.Sub(now), 0)
-		isEager := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil) || d.plan.Urgent.Has(target.peer.Node)
+		isEager := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil) ||
+			d.plan.Urgent.Has(target.peer.Node)
 		switch {
 		case isEager && backoff == 0:
 			d.startDialLocked(target, now)

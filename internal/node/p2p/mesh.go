@@ -227,7 +227,8 @@ func (m *Mesh) hasWorkingConnection(peer wire.Peer) bool {
 func (m *Mesh) hasSuspectConnection(node types.NodeID) bool {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return slices.ContainsFunc(m.connections[node], func(c *connection) bool { return !c.closed.Load() && !c.isWorking() })
+	isSuspect := func(c *connection) bool { return !c.closed.Load() && !c.isWorking() }
+	return slices.ContainsFunc(m.connections[node], isSuspect)
 }
 
 func (m *Mesh) countWorkingConnections(node types.NodeID) (count int) {

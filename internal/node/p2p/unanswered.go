@@ -12,7 +12,7 @@ import (
 // either, the dialer tries it again. The acceptor answers that hello with a heartbeat on the old connection, which
 // is replaced only if the heartbeat does not arrive. So a busy or paused peer keeps its connection.
 
-// checkSilentPeers has the quiet connections to silent peers redialed. After a state loss, it takes every peer as silent.
+// checkSilentPeers has the quiet connections to silent peers redialed. After a state loss, all count as silent.
 func (m *Mesh) checkSilentPeers() {
 	var quiet []*connection
 	if lossAt := m.stalls.proxyLossAt.Load(); lossAt != nil && time.Since(*lossAt) < stateLossPeriod {

@@ -23,7 +23,7 @@ type heldMessage struct {
 // IsSparse is Demand.IsSparse.
 func (t *Table) IsSparse() bool { return t.Demand.IsSparse() }
 
-// RequestAll is Demand.RequestAll. It reports whether a validator is unconnected, and has been dialed for less than a slot.
+// RequestAll is Demand.RequestAll. It reports whether an unconnected validator has been dialed for less than a slot.
 func (t *Table) RequestAll() (isDialing bool) {
 	t.Demand.RequestAll()
 	return slices.ContainsFunc(t.byStake, func(node types.NodeID) bool {

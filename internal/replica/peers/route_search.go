@@ -70,7 +70,8 @@ func (t *Table) hasAnswered(node types.NodeID, sentAt time.Duration) bool {
 func (r *router) handleConnection(node types.NodeID) {
 	if r.table.getStake(node) > 0 && !r.search.everConnected.Has(node) {
 		r.search.everConnected.Add(node)
-		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, r.ctx.Tuning().Recovery.SettlingDelay)
+		settledAt := r.ctx.Tuning().Recovery.SettlingDelay
+		r.search.dialsPendingUntil = min(r.ctx.Elapsed()+r.tuning.NodeSearchInterval, settledAt)
 	}
 }
 
@@ -153,7 +154,8 @@ func (r *router) checkWatchedProbes() {
 
 // SearchRoutes searches relays for one of nodes, which are not connected, if the rate limit allows it.
 func (t *Table) SearchRoutes(nodes []types.NodeID) {
-	t.router.searchOneNode(slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool { return !t.router.canRelayTo(node) }))
+	isExcluded := func(node types.NodeID) bool { return !t.router.canRelayTo(node) }
+	t.router.searchOneNode(slices.DeleteFunc(slices.Clone(nodes), isExcluded))
 }
 
 // searchOneNode prefers the nodes without a recent search, so that stopped validators do not use up the budget.

@@ -20,7 +20,7 @@ const (
 	// envelopeCostBytes is charged for an envelope besides its size.
 	envelopeCostBytes = 1 << 10
 	// MaxReplayWindows bounds the instances of one key that handlers see within InstanceIdleTimeout, as the mesh
-	// bounds the connected ones. maxStoredReplayWindows also counts the idle instances whose envelopes have not expired.
+	// bounds the connected ones. maxStoredReplayWindows also counts idle instances whose envelopes have not expired.
 	MaxReplayWindows       = 4
 	maxStoredReplayWindows = 1024
 )
@@ -68,7 +68,9 @@ type remote struct {
 
 // NewEndpoint registers the handlers of envelopes.
 func NewEndpoint(ctx *loop.Context, node Node, keys Keys) *Endpoint {
-	e := &Endpoint{ctx: ctx, node: node, tuning: &ctx.Tuning().Peers.Relays, keys: keys, remotes: map[types.NodeID]*remote{}}
+	e := &Endpoint{
+		ctx: ctx, node: node, tuning: &ctx.Tuning().Peers.Relays, keys: keys, remotes: map[types.NodeID]*remote{},
+	}
 	ctx.HandlePayload(wire.KindEnvelope, e.handleEnvelope)
 	ctx.HandlePayload(wire.KindBulkEnvelope, e.handleEnvelope)
 	return e

@@ -11,13 +11,13 @@ type Topology struct {
 	// LeaseDuration is how long a requested connection is redialed. A connection that neither end needs
 	// closes after IdleLifetime.
 	LeaseDuration, IdleLifetime time.Duration
-	// Every node dials the leaders of UrgentViewCount views, from the current one on, and of the first views of the next
-	// era. It dials a later leader up to SpreadViewCount views earlier, by its own ID, to spread that leader's handshakes.
+	// Every node dials the leaders of UrgentViewCount views from the current one, and of the next era's first views.
+	// It dials a later leader up to SpreadViewCount views earlier, by its own ID, to spread the handshakes.
 	UrgentViewCount, SpreadViewCount int
 	// After WideningDelay without a new block, a node dials the other validators by descending stake,
 	// one per WideningInterval. It does so more slowly while its host is busy.
 	WideningDelay, WideningInterval time.Duration
-	// RecentVoteBlocks is the number of blocks in which a validator that is not observed must have a vote to count as healthy.
+	// A validator that is not observed is healthy if one of the last RecentVoteBlocks blocks has its vote.
 	RecentVoteBlocks uint64
 }
 

@@ -69,7 +69,9 @@ func (r *route) isOversized(set *types.ValidatorSet) bool {
 }
 
 // listChildren returns the validators to which node sends the item with key.
-func (r *route) listChildren(graph *topology.Graph, set *types.ValidatorSet, key Key, node types.NodeID) []types.NodeID {
+func (r *route) listChildren(
+	graph *topology.Graph, set *types.ValidatorSet, key Key, node types.NodeID,
+) []types.NodeID {
 	var children []types.NodeID
 	// One connection between sites cannot carry all that a disseminator sends, so a distant
 	// leader gets the item from a root at its site, or from two if the item is urgent.
@@ -104,8 +106,9 @@ func (r *route) specifyTree(set *types.ValidatorSet, key Key, site int) *topolog
 	members := r.listTreeMembers(set, site)
 	rootCount := r.shape.countRoots(members.Count(), site != noSite)
 	return &topology.TreeSpec{
-		Seed: key, Source: r.signer, RootCount: rootCount, ChainsRoots: site != noSite && site != r.sites.findSite(r.signer),
-		Members: members, Relays: r.relays, FanOut: min(computeFanOut(members.Count(), max(rootCount, 1))+1, maxFanOut),
+		Seed: key, Source: r.signer, RootCount: rootCount, Members: members, Relays: r.relays,
+		ChainsRoots: site != noSite && site != r.sites.findSite(r.signer),
+		FanOut:      min(computeFanOut(members.Count(), max(rootCount, 1))+1, maxFanOut),
 	}
 }
 

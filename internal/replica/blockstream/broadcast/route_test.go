@@ -80,7 +80,7 @@ func TestItemReachesEveryValidatorOnceAlongEdgesOfItsSite(t *testing.T) {
 			}
 			if len(hopCounts) != test.validatorCount || copyCount > test.validatorCount+6 || distantCount > 4 ||
 				leafCopyCount > 0 || maxHopCount > test.maxHopCount {
-				t.Errorf("%+v: item %d reaches %d validators in %d hops with %d copies, %d between sites and %d from leaves",
+				t.Errorf("%+v: item %d reaches %d in %d hops with %d copies, %d between sites and %d from leaves",
 					test, index, len(hopCounts), maxHopCount, copyCount, distantCount, leafCopyCount)
 			}
 		}
