@@ -88,5 +88,6 @@ The probable cause is that attestations are never relayed.
 
 ## Open
 
+- One random run of about 300 lost finality on links of 2 Mbit/s after a partition, while most messages were repairs. It was not traced. With such links, partitions, bursts and restarts, 40 seeds passed in each design.
 - The nodes of a returning site choose one owner per piece of a block among their connected peers. They now have different lists, so more copies cross between sites.
 - A node of version 4 dials all peers at once again. A common restart of a large network is slower until it has upgraded.

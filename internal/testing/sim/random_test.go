@@ -52,7 +52,7 @@ func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	t.Helper()
 	testName := map[Mode]string{
 		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
-		ModeSparse: "TestRandomSparseFaults",
+		ModeSparse: "TestRandomSparseFaults", ModeSparseBeyond: "TestRandomSparseForks",
 	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
@@ -117,6 +117,8 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestRandomSparseFaults(t *testing.T) { runSeeds(t, ModeSparse, 6, "cut") }
+
+func TestRandomSparseForks(t *testing.T) { runSeeds(t, ModeSparseBeyond, 3, "fork") }
 
 func TestRandomForks(t *testing.T) { runSeeds(t, ModeBeyond, 32, "fork") }
 

@@ -23,6 +23,8 @@ const (
 	ModeBeyond Mode = "beyond"
 	// ModeSparse is ModeWithin with so many validators that most have no connection to each other.
 	ModeSparse Mode = "sparse"
+	// ModeSparseBeyond is the same for ModeBeyond.
+	ModeSparseBeyond Mode = "sparse_beyond"
 	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
 	ModeResources Mode = "resources"
 )
@@ -58,9 +60,9 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 		return runResourceSeed(seed, trace)
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
-	isSparse := mode == ModeSparse
+	denseMode, isSparse := map[Mode]Mode{ModeSparse: ModeWithin, ModeSparseBeyond: ModeBeyond}[mode]
 	if isSparse {
-		mode = ModeWithin
+		mode = denseMode
 	}
 	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
