@@ -56,8 +56,6 @@ so that the previous snapshot leads to the tip until the new one is complete.
 
 That run also had 20 s with a p99 of 21 s, when writes to the shared disk took up to 2 s. Whether the node or its neighbors caused that is unknown.
 
-RESULTS
-
 ## Not kept, or not built
 
 | Option | Result |
