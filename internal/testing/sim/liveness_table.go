@@ -62,7 +62,7 @@ func (h *Host) isRegisteredSince(entries map[types.NodeID]types.IncarnationID, s
 	if (isInEra && h.HasRole(peers.RoleActive) && p.roleAt <= since) || h.hasConfirmationAttemptsSince(since) {
 		return true
 	}
-	isConfirmed := p.confirmedEntry != nil && *p.confirmedEntry == entry && p.confirmationAttemptedAt <= since
+	isConfirmed := p.confirmedEntry != nil && *p.confirmedEntry == entry && p.confirmedAt <= since
 	return entries != nil && !h.incarnation.IsZero() && (h.incarnation == entry || isConfirmed)
 }
 

@@ -25,6 +25,9 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 		c.untrustedKeys.Add(h.Node)
 	}
 	if entries := c.incarnations.entries[p.turn.View.Era()]; entries != nil {
+		if p.confirmedEntry == nil || *p.confirmedEntry != entries[h.Node] {
+			p.confirmedAt = c.liveness.clock
+		}
 		c.incarnations.confirmedAt[h.incarnation], p.confirmedEntry = c.Elapsed(), new(entries[h.Node])
 	}
 	p.recordConfirmationAttempt()

@@ -52,7 +52,9 @@ type process struct {
 	// confirmationAttemptedAt is the operator's first attempt in the latest halt in which there was one, on that clock.
 	confirmationAttemptedAt time.Duration
 	// confirmedEntry, unless nil, is the key's registry entry when the present incarnation accepted a confirmation.
+	// It did so at confirmedAt, on that clock.
 	confirmedEntry *types.IncarnationID
+	confirmedAt    time.Duration
 	// linkedAt has the keys whose voting instances the process is connected to, while it and they are healthy.
 	linkedAt map[types.NodeID]time.Duration
 	// adversary is nil unless the key is Byzantine.
