@@ -218,6 +218,7 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 	i.catchUp.Advance(fencing.CatchUpInput{
 		Now: i.ctx.Elapsed(), IsRegistered: i.IsRegistered(), ReadClaims: i.readClaims, MayBeReplaced: i.isPairedQuorum(),
 		Height: i.status.GetHeight(), StoredHeight: i.storage.getStoredHeight(), ProvenHeight: provenHeight,
+		View: i.turn.View, FollowsTimeouts: i.followsTimeouts(),
 	}, &i.ctx.Tuning().Fencing)
 	mustYield := false
 	if self := i.describeSelf(); self.Notice != nil {
@@ -246,7 +247,7 @@ func (i *incarnation) isPairedQuorum() bool {
 }
 
 // readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.
-func (i *incarnation) readClaims() (isQuorumReached bool, maxHeight uint64) {
+func (i *incarnation) readClaims() fencing.Claims {
 	var stated types.Bitmap
 	var unreachable []types.NodeID
 	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
@@ -259,14 +260,15 @@ func (i *incarnation) readClaims() (isQuorumReached bool, maxHeight uint64) {
 			unreachable = append(unreachable, validator.Index)
 		}
 	}
-	// An estimate needs only a majority, so that its error rarely delays a process whose quorum is connected.
-	stake, estimate := set.SumStake(stated), i.Peers.EstimateStake(stated)
-	isQuorumReached = set.IsQuorum(stake) || (estimate > stake && estimate > set.TotalStake()/2)
-	if len(unreachable) > 0 && !isQuorumReached && now >= max(i.searchAt, i.ctx.Slot) {
+	claims := fencing.Claims{
+		Stake: set.SumStake(stated), EstimatedStake: i.Peers.EstimateStake(stated), Set: set,
+		MaxHeight: i.Peers.FindMaxHeight(),
+	}
+	if len(unreachable) > 0 && !claims.IsQuorumLikely() && now >= max(i.searchAt, i.ctx.Slot) {
 		i.searchAt = now + i.ctx.Tuning().Fencing.SubscriptionInterval
 		i.Peers.SearchRoutes(unreachable)
 	}
-	return isQuorumReached, i.Peers.FindMaxHeight()
+	return claims
 }
 
 // compareInstances applies rule 14 to the connected instances of the own key, and reports whether another signs.

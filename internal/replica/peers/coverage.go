@@ -91,9 +91,20 @@ func (t *Table) EstimateStake(found types.Bitmap) uint64 {
 	if len(t.sample) == 0 {
 		return stake
 	}
-	unobservedStake := t.set.SumStake(t.listUnobserved().Subtract(found))
-	ratio := float64(t.set.SumStake(found.Intersect(t.sample))) / float64(t.set.SumStake(t.sample))
+	unobserved := t.listUnobserved().Subtract(found)
+	unobservedStake, sample := t.set.SumStake(unobserved), t.selectComparableSample(unobserved)
+	ratio := float64(t.set.SumStake(found.Intersect(sample))) / float64(t.set.SumStake(sample))
 	return stake + min(uint64(ratio*float64(unobservedStake)), unobservedStake)
+}
+
+// selectComparableSample omits the neighbors that are larger than all of unobserved, unless that leaves none.
+// They would dominate the estimate, also after a waiting node has dialed all validators of their size.
+func (t *Table) selectComparableSample(unobserved types.Bitmap) types.Bitmap {
+	larger := t.byStake[:max(slices.IndexFunc(t.byStake, unobserved.Has), 0)]
+	if sample := t.sample.Subtract(types.NewBitmap(larger...)); sample.Count() > 0 {
+		return sample
+	}
+	return t.sample
 }
 
 // EstimateVotingStake is EstimateStake for a property that every validator has whose votes reach the blocks.

@@ -1,9 +1,11 @@
 package fencing
 
 import (
+	"cmp"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/types"
 )
 
 // CatchUpInput is the state of a process when CatchUp.Advance is called.
@@ -15,9 +17,26 @@ type CatchUpInput struct {
 	// Height is the own finalized one. StoredHeight and ProvenHeight, unless zero, name missing blocks that are
 	// final: by the own checkpoint or stored proofs, and by a peer's verified proof.
 	Height, StoredHeight, ProvenHeight uint64
-	// ReadClaims reports whether the validators that have stated at most Height are a quorum, with the own
-	// key. It also returns the highest height that any peer has stated.
-	ReadClaims func() (isQuorumReached bool, maxHeight uint64)
+	// View is the current one. FollowsTimeouts says that a quorum has timed out the one before.
+	View            types.View
+	FollowsTimeouts bool
+	ReadClaims      func() Claims
+}
+
+// Claims describe the heights that the peers have stated.
+type Claims struct {
+	// Stake is that of the validators that have stated at most the own height, with the own key. EstimatedStake
+	// adds an estimate for those that the process does not observe.
+	Stake, EstimatedStake uint64
+	Set                   *types.ValidatorSet
+	// MaxHeight is the highest one of any peer.
+	MaxHeight uint64
+}
+
+// IsQuorumLikely needs only half of the stake from an estimate. Without restores, the validators that lack the
+// network's blocks hold at most a third, so the estimate can err by a sixth in either direction.
+func (c Claims) IsQuorumLikely() bool {
+	return c.Set.IsQuorum(c.Stake) || (c.EstimatedStake > c.Stake && c.EstimatedStake > c.Set.TotalStake()/2)
 }
 
 // CatchUp decides when a process has the network's blocks, and may vote and answer (rule 11). No safety rests on it.
@@ -26,6 +45,8 @@ type CatchUp struct {
 	// reachedQuorumAt is valid if hasReachedQuorum.
 	hasReachedQuorum bool
 	reachedQuorumAt  time.Duration
+	// thirdReachedView, unless zero, is the view in which an estimate has first exceeded a third.
+	thirdReachedView types.View
 	// targetHeight stops rising after ClaimTimeout, so that a network that keeps finalizing cannot starve a slow process.
 	targetHeight uint64
 }
@@ -41,8 +62,9 @@ func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
 	if in.MayBeReplaced && in.Now < values.ClaimTimeout {
 		return // Only the other instance can show that it has taken over, and its dial takes time.
 	}
-	isQuorumReached, maxHeight := in.ReadClaims()
-	hasHigherClaim := maxHeight > in.Height
+	claims := in.ReadClaims()
+	isQuorumReached := claims.IsQuorumLikely() || c.hasSeenLiveQuorum(in, claims)
+	hasHigherClaim := claims.MaxHeight > in.Height
 	if !c.hasReachedQuorum && isQuorumReached {
 		c.hasReachedQuorum, c.reachedQuorumAt = true, in.Now
 	}
@@ -54,4 +76,14 @@ func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
 		c.targetHeight = in.ProvenHeight
 	}
 	c.IsDone = in.Height >= c.targetHeight && (!hasHigherClaim || isWaitOver)
+}
+
+// hasSeenLiveQuorum reports whether a quorum has timed out a view since an estimate has exceeded a third. It covers
+// the few processes whose neighbors are mostly down. Their stake can be needed for a permit.
+func (c *CatchUp) hasSeenLiveQuorum(in CatchUpInput, claims Claims) bool {
+	if claims.EstimatedStake == claims.Stake || !claims.Set.ExceedsThird(claims.EstimatedStake) {
+		return false
+	}
+	c.thirdReachedView = cmp.Or(c.thirdReachedView, in.View)
+	return in.FollowsTimeouts && in.View > c.thirdReachedView
 }

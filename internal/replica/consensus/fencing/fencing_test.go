@@ -179,6 +179,7 @@ func TestWhenAnUnregisteredProcessYields(t *testing.T) {
 
 func TestCatchUpWaitsForAQuorumAndForProvenBlocks(t *testing.T) {
 	const slot, height = time.Second, 10
+	set := newNetwork(10, 10, 10).registry.Set
 	for name, test := range map[string]struct {
 		in              CatchUpInput
 		isQuorumReached bool
@@ -197,13 +198,43 @@ func TestCatchUpWaitsForAQuorumAndForProvenBlocks(t *testing.T) {
 		var catchUp CatchUp
 		var results []bool
 		in := test.in
-		in.Height, in.ReadClaims = height, func() (bool, uint64) { return test.isQuorumReached, test.maxHeight }
+		stake := map[bool]uint64{true: 20, false: 19}[test.isQuorumReached]
+		in.Height, in.ReadClaims = height, func() Claims {
+			return Claims{Stake: stake, EstimatedStake: stake, Set: set, MaxHeight: test.maxHeight}
+		}
 		for range test.expected {
 			catchUp.Advance(in, &tuning.NewDefaults(slot).Fencing)
 			results, in.Now = append(results, catchUp.IsDone), in.Now+slot
 		}
 		if !slices.Equal(results, test.expected) {
 			t.Errorf("%s: IsDone is %v, expected %v", name, results, test.expected)
+		}
+	}
+}
+
+func TestEstimateNeedsHalfOrAThirdAndALaterViewChange(t *testing.T) {
+	set := newNetwork(100, 100, 100).registry.Set
+	for _, test := range []struct {
+		stake, estimatedStake uint64
+		followsTimeouts       bool
+		// expected is IsDone in the first view, and in the next.
+		expected []bool
+	}{
+		{10, 151, false, []bool{true, true}},
+		{10, 150, false, []bool{false, false}},
+		{10, 101, true, []bool{false, true}},
+		{10, 100, true, []bool{false, false}},
+		{199, 199, true, []bool{false, false}},
+	} {
+		var catchUp CatchUp
+		for index, expected := range test.expected {
+			catchUp.Advance(CatchUpInput{
+				View: types.View(5 + index), FollowsTimeouts: test.followsTimeouts,
+				ReadClaims: func() Claims { return Claims{Stake: test.stake, EstimatedStake: test.estimatedStake, Set: set} },
+			}, &tuning.NewDefaults(time.Second).Fencing)
+			if catchUp.IsDone != expected {
+				t.Errorf("%+v: IsDone is %t at index %d", test, catchUp.IsDone, index)
+			}
 		}
 	}
 }
