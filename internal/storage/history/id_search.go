@@ -45,11 +45,15 @@ type idMatches struct {
 // idSource is a retained ID run with the sorted keys that it may have. Their values are indexes of IDs.
 type idSource struct {
 	*run
-	keys []table.Record
+	keys       []table.Record
+	lastHeight uint64
 }
 
 // idSearcher finds IDs in the memtables and runs.
-type idSearcher struct{ *indexer }
+type idSearcher struct {
+	*indexer
+	absent absentKeys
+}
 
 // searchDisk reads no block and no archive.
 func (x *idSearcher) searchDisk(query idQuery) (matches idMatches, _ error) {
@@ -62,6 +66,12 @@ func (x *idSearcher) searchDisk(query idQuery) (matches idMatches, _ error) {
 	search := runSearch{usesStoredFilters: query.usesStoredFilters, visit: func(idIndex int, value uint64) {
 		matches.candidates = append(matches.candidates, candidate{idIndex, unpackPosition(value)})
 	}}
+
+	var scope uint64
+	if query.member != "" {
+		scope = x.manifest.hasher.hashID(new(types.NewIDDigest(query.member, "")))
+	}
+	search.absentHeights = x.absent.findHeights(keys, scope)
 
 	x.startup.Wait()
 	x.indexPublished()
@@ -79,6 +89,9 @@ func (x *idSearcher) searchDisk(query idQuery) (matches idMatches, _ error) {
 	x.mutex.RUnlock()
 	defer search.releaseSources()
 	failed, err := search.readSources()
+	if err == nil && slices.ContainsFunc(search.sources, func(source idSource) bool { return source.filter == nil }) {
+		x.absent.addKeys(keys, scope, matches.coveredHeight, matches.candidates)
+	}
 	return matches, wrapLookupError(x.checkDamage(err, failed))
 }
 
@@ -123,6 +136,8 @@ type runSearch struct {
 	usesStoredFilters bool
 	visit             func(idIndex int, value uint64)
 	sources           []idSource
+	// absentHeights has, by the index of an ID, a height through which no run has it.
+	absentHeights []uint64
 }
 
 // probe is one read of a run.
@@ -137,7 +152,7 @@ func (s *runSearch) retainSources(runs []*run, sorted []table.Record) {
 		keys := sorted[sort.Search(len(sorted), func(index int) bool { return sorted[index].Key >= r.firstKey }):]
 		keys = keys[:sort.Search(len(keys), func(index int) bool { return keys[index].Key > r.getLastKey() })]
 		if len(keys) > 0 {
-			s.sources = append(s.sources, idSource{r.retain(), keys})
+			s.sources = append(s.sources, idSource{r.retain(), keys, r.heights.Last})
 		}
 	}
 }
@@ -153,7 +168,8 @@ func (s *runSearch) readSources() (failed *run, err error) {
 	var probes []probe
 	for _, source := range s.sources {
 		for _, key := range source.keys {
-			if source.filter != nil && !source.filter.MayContain(key.Key) {
+			isAbsent := source.lastHeight <= s.absentHeights[key.Value]
+			if isAbsent || (source.filter != nil && !source.filter.MayContain(key.Key)) {
 				continue
 			}
 			if probes = append(probes, probe{source.run, key}); len(probes) == probesPerStep {

@@ -198,3 +198,39 @@ func TestSyntheticIDsHideNoRealOne(t *testing.T) {
 		t.Fatal("an index with shards has accepted synthetic IDs")
 	}
 }
+
+func TestSecondSearchOfANewIDReadsOnlyNewerRuns(t *testing.T) {
+	t.Parallel()
+	n := newKeeperNode(t, vfs.NewMem(), 200)
+	n.advanceTo(100)
+	var laterIDs []types.IDDigest
+	for _, finalized := range n.store.chain[100:] {
+		for item := range finalized.Block.Items() {
+			laterIDs = append(laterIDs, item.Digest())
+		}
+	}
+	newID := []types.IDDigest{types.NewIDDigest("acme", "new")}
+	for search, member := range []string{"", "", "acme"} {
+		n.readNames = nil
+		if _, _, err := n.FindKeptIDs(member, newID); err != nil || (len(n.readNames) > 0) != (search == 0) {
+			t.Fatalf("search %d has read %v with error %v, expected reads only in the first", search, n.readNames, err)
+		}
+	}
+	_, _, err := n.FindKeptIDs("", laterIDs)
+	requireNoError(t, err)
+	n.advanceTo(200)
+	n.checkKeptIDs("")
+}
+
+func TestSearchAmongOneMembersIDsHidesNoUseByAnother(t *testing.T) {
+	t.Parallel()
+	n := newKeeperNode(t, vfs.NewMem(), 200)
+	n.advanceTo(200)
+	for _, finalized := range n.store.chain {
+		for item := range finalized.Block.Items() {
+			_, _, err := n.FindKeptIDs("acme", []types.IDDigest{item.Digest()})
+			requireNoError(t, err)
+		}
+	}
+	n.checkKeptIDs("")
+}

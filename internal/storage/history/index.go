@@ -55,7 +55,8 @@ func newIndex(env *environment) *Index {
 	}
 	x.allHeaders = env.source
 	x.indexer = &indexer{catalog: x.catalog, published: publishedBlocks{limits: env.options.limits, height: tip.Height}}
-	x.merger, x.ownArchive, x.idSearcher = &merger{x.catalog}, &ownArchive{catalog: x.catalog}, &idSearcher{x.indexer}
+	x.merger, x.ownArchive = &merger{x.catalog}, &ownArchive{catalog: x.catalog}
+	x.idSearcher = &idSearcher{indexer: x.indexer}
 	x.blockFetcher = &blockFetcher{ownArchive: x.ownArchive}
 	x.partitionReader = &partitionReader{indexer: x.indexer, blocks: x.blockFetcher}
 	x.idListStore = &idListStore{ownArchive: x.ownArchive}
