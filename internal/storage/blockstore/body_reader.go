@@ -22,6 +22,10 @@ type BodyCache struct {
 	items      packedbatch.ItemReader
 
 	dictionaryBuffer, batchBuffer []byte
+
+	// KeepsFileOpen saves the system calls that open a file for each ReadItems. It requires a call of Release.
+	KeepsFileOpen bool
+	files         fileReader
 }
 
 var bodyCachePool = sync.Pool{New: func() any { return new(BodyCache) }}
@@ -32,7 +36,8 @@ func AcquireBodyCache() *BodyCache { return bodyCachePool.Get().(*BodyCache) }
 // Release ends the use of c, which may be nil.
 func (c *BodyCache) Release() {
 	if c != nil {
-		c.record, c.isLoaded = blockRecord{}, false
+		c.files.closeFile()
+		c.record, c.isLoaded, c.KeepsFileOpen, c.files = blockRecord{}, false, false, fileReader{}
 		bodyCachePool.Put(c)
 	}
 }
@@ -115,10 +120,13 @@ func (s *Store) ReadItems(
 	items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, cache *BodyCache,
 ) ([]types.BlockItem, error) {
 	if cache.isLoaded && cache.record.header.Height == height && height > s.PrunedHeight() {
-		files := fileReader{layout: &s.layout}
-		defer files.closeFile()
+		cache.files.layout = &s.layout
+		extended, err := cache.readItems(&cache.files, items, batchIndex, filter)
+		if err != nil || !cache.KeepsFileOpen {
+			cache.files.closeFile()
+		}
 		// After an error, a repair may have moved the block.
-		if extended, err := cache.readItems(&files, items, batchIndex, filter); err == nil {
+		if err == nil {
 			return extended, nil
 		}
 	}

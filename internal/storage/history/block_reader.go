@@ -23,6 +23,8 @@ type blockReader struct {
 	recent *ledger.Finalized
 	// body is nil until the first read of the store.
 	body *blockstore.BodyCache
+	// keepsFileOpen is for a reader that waits for no client.
+	keepsFileOpen bool
 	// items are consecutive items of the current block. The next read in their batch loads windowItems.
 	items       []types.BlockItem
 	windowItems int
@@ -34,7 +36,7 @@ type blockReader struct {
 	groupIndex int
 }
 
-// releaseBuffers lets other readers reuse the buffers. The call is optional.
+// releaseBuffers lets other readers reuse the buffers. The call is optional without keepsFileOpen.
 func (r *blockReader) releaseBuffers() {
 	r.body.Release()
 	r.body = nil
@@ -146,6 +148,7 @@ func (r *blockReader) readItems(
 	if r.recent == nil && !hasWholeBatch {
 		if r.body == nil {
 			r.body = blockstore.AcquireBodyCache()
+			r.body.KeepsFileOpen = r.keepsFileOpen
 		}
 		items, err = r.index.source.ReadItems(buffer[:0], height, batchIndex, filter, r.body)
 	}

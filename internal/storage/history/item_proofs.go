@@ -54,7 +54,7 @@ func (q *itemProofQuery) buildProof(ctx context.Context, x *Index) (proof itempr
 	if x.options.Headers == nil {
 		return nil, ErrUnavailable
 	}
-	reader, paths := outcomeReader{blockReader: blockReader{index: x}}, x.options.Headers.NewPathReader(q.historyHeight)
+	reader, paths := newOutcomeReader(x), x.options.Headers.NewPathReader(q.historyHeight)
 	defer reader.releaseBuffers()
 	for _, position := range q.positions {
 		if len(proof) == 0 || proof[len(proof)-1].Header.Height != position.Height {

@@ -18,9 +18,10 @@ func TestGroupsOfEarlierReleasesGiveTheSamePaths(t *testing.T) {
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	source.publishThrough(x, uint64(len(itemCounts)))
 	for _, finalized := range source.chain {
-		reader, tree := outcomeReader{blockReader: blockReader{index: x}}, types.BuildOutcomeTree(finalized.Block)
+		reader, tree := newOutcomeReader(x), types.BuildOutcomeTree(finalized.Block)
 		requireNoError(t, reader.seekTree(finalized.Block.Header.Height))
 		reader.recent = nil
+		defer reader.releaseBuffers()
 		for index := 0; index < tree.Len(); index += 1 + index/50 {
 			requireNoError(t, reader.loadGroup(index/groupItems))
 			former := itemGroup{outcomes: reader.group.outcomes}

@@ -31,7 +31,7 @@ func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outco
 		order[index] = index
 	}
 	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
-	outcomes, reader := make([]Outcome, len(positions)), outcomeReader{blockReader: blockReader{index: x}}
+	outcomes, reader := make([]Outcome, len(positions)), newOutcomeReader(x)
 	defer reader.releaseBuffers()
 	reader.remote = x.newOutcomeFetcher(ctx, positions)
 	for _, index := range order {
@@ -69,7 +69,15 @@ type outcomeReader struct {
 	// their paths from subtreeHeight on.
 	leaves, upperPath, scratch [][32]byte
 	subtreeItems               []types.BlockItem
-	subtreeHeight              int
+	// groupTree, unless nil, has the subtree roots of the current block's group at groupTreeIndex.
+	groupTree      *merkle.Tree
+	groupTreeIndex int
+	subtreeHeight  int
+}
+
+// newOutcomeReader requires a call of releaseBuffers.
+func newOutcomeReader(x *Index) *outcomeReader {
+	return &outcomeReader{blockReader: blockReader{index: x, keepsFileOpen: true}}
 }
 
 func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
@@ -105,7 +113,7 @@ func (r *outcomeReader) seekTree(height uint64) error {
 	if r.layout != nil && r.layout.header.Height == height {
 		return nil
 	}
-	r.finality, r.leaves = nil, r.leaves[:0]
+	r.finality, r.leaves, r.groupTree = nil, r.leaves[:0], nil
 	return r.seekBlock(height)
 }
 
@@ -187,7 +195,10 @@ func (r *outcomeReader) loadSubtree(itemIndex int) error {
 		leaves = append(leaves, item.HashOutcome(header.Rules(), item.Outcome))
 		r.subtreeItems = append(r.subtreeItems, item)
 	}
-	groupPath := r.computePath(r.group.subtreeRoots, firstItem%groupItems>>treeHeight)
+	if r.groupTree == nil || r.groupTreeIndex != r.groupIndex {
+		r.groupTree, r.groupTreeIndex = merkle.Build(r.group.subtreeRoots), r.groupIndex
+	}
+	groupPath := r.groupTree.Path(firstItem % groupItems >> treeHeight)
 	r.upperPath = joinPaths(groupPath, groupHeight-treeHeight, r.computePath(r.layout.groupRoots, r.groupIndex))
 	if r.leaves = leaves; !merkle.VerifyPath(header.OutcomeRoot, leaves[0], firstItem, itemCount, r.buildPath(0)) {
 		r.leaves = leaves[:0]

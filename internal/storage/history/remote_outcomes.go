@@ -61,7 +61,7 @@ func (p *itemProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]itemProof)(p), ma
 func (q *outcomesQuery) answer(x *Index) (codec.Value, error) {
 	var proofs itemProofs
 	var previous []byte
-	reader, sizeBytes := outcomeReader{blockReader: blockReader{index: x}}, 0
+	reader, sizeBytes := newOutcomeReader(x), 0
 	defer reader.releaseBuffers()
 	for index := 0; index < len(q.positions) && sizeBytes < targetReplyBytes; index++ {
 		proof, err := reader.buildItemProof(q.positions[index])
