@@ -37,11 +37,17 @@ func selectGCPercent(liveBytes, stackBytes uint64) int {
 
 // adjustGCPercent does nothing if the operator has set GOGC.
 func adjustGCPercent() {
-	if os.Getenv("GOGC") != "" {
-		return
+	if followCollections() {
+		setGCPercent()
 	}
-	startGCAdjustments.Do(adjustAfterNextCollection)
-	setGCPercent()
+}
+
+// followCollections adjusts the percentage after each further collection. It returns false if the operator has set GOGC.
+func followCollections() (isFollowing bool) {
+	if isFollowing = os.Getenv("GOGC") == ""; isFollowing {
+		startGCAdjustments.Do(adjustAfterNextCollection)
+	}
+	return isFollowing
 }
 
 var startGCAdjustments sync.Once

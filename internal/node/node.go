@@ -127,6 +127,8 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 }
 
 func (n *node) openReplica(instanceID uint64) (err error) {
+	// The restore of a large state would otherwise let the heap grow to twice that state.
+	followCollections()
 	digest := openDigest(n.home)
 	digestStores, err := n.openDigestStores(digest)
 	if err != nil {
