@@ -28,10 +28,11 @@ func (r *Replica) AttestArchive(getAttestation func() (types.ArchiveAttestation,
 	})
 }
 
-// speaksForNode is false during a replay, and for the instance of a failover pair that does not vote.
+// speaksForNode is false during a replay, and for an instance that is, or may yet become, the standby of a pair.
 func (r *Replica) speaksForNode(registry *ledger.Registry) bool {
 	isCurrent := r.Context.Now().Sub(r.config.Genesis.SlotEnd(registry.Slot)) < operationLifetime/2
-	return isCurrent && r.Peers.Role() != peers.RoleStandby
+	role := r.Peers.Role()
+	return isCurrent && (role == peers.RoleActive || role == peers.RoleObserver)
 }
 
 func isAttestationDue(registry *ledger.Registry, self types.NodeID, attestation types.ArchiveAttestation) bool {

@@ -146,18 +146,12 @@ func TestOnlyOneInstanceOfAFailoverPairAttests(t *testing.T) {
 	s := startArchiveScript(t)
 	standby := s.AddHost(0)
 	standby.Start()
-	s.WaitForRole(peers.RoleStandby, standby)
-	s.RunFor(10 * Slot)
-	for range 30 {
+	for range 45 {
 		s.RunFor(Slot)
-		if active, _ := s.Hosts[0].process.index.GetAttestation(); s.Registry().
-			FindArchiveRecord(0).
-			Store != active.Store {
-			t.Fatalf(
-				"the ledger has %+v, expected the store %v of the active instance",
-				s.Registry().FindArchiveRecord(0),
-				active.Store,
-			)
+		active, _ := s.Hosts[0].process.index.GetAttestation()
+		if record := s.Registry().FindArchiveRecord(0); record.Store != active.Store {
+			t.Fatalf("the ledger has %+v, expected the store %v of the active instance", record, active.Store)
 		}
 	}
+	s.WaitForRole(peers.RoleStandby, standby)
 }
