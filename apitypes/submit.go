@@ -32,6 +32,10 @@ const (
 	ClientVersionHeader = "Marrow-Client-Version"
 )
 
+// RetryHeader, if "true", marks a submission that any node has just refused as overloaded. During
+// an overload, such retries get the capacity that new submissions leave.
+const RetryHeader = "Marrow-Retry"
+
 // DisputedHeader marks a response that rests on a disputed block. Its value is the first disputed height.
 const DisputedHeader = "Marrow-Disputed"
 

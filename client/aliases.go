@@ -105,6 +105,7 @@ const (
 	MaxTransfersPerRequest    = apitypes.MaxTransfersPerRequest
 	MaxWait                   = apitypes.MaxWait
 	MinHeightHeader           = apitypes.MinHeightHeader
+	RetryHeader               = apitypes.RetryHeader
 	RequireReadyHeader        = apitypes.RequireReadyHeader
 	StateActive               = apitypes.StateActive
 	StateHalted               = apitypes.StateHalted

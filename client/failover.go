@@ -42,6 +42,8 @@ type endpoint struct {
 	probe   probeCache
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
+	// admittedAt is the time of the last submission that the node has not refused whole, or nil.
+	admittedAt atomic.Pointer[time.Time]
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
 	ancestorHashes sync.Map
 }
@@ -50,6 +52,8 @@ type endpoint struct {
 type attempt struct {
 	*endpoint
 	requiresReady, isFirstOnNode bool
+	// followsOverload is set if the previous attempt was refused as overloaded.
+	followsOverload bool
 	// isProbe exempts the request from being probed itself.
 	isProbe bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
@@ -101,7 +105,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	var inheritedErr error
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
-		current.isFirstOnNode = failureCount < nodeCount
+		current.isFirstOnNode, current.followsOverload = failureCount < nodeCount, GetCode(lastErr) == CodeOverloaded
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {
@@ -187,6 +191,10 @@ func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) i
 	nextIndex := (failed.index + 1) % len(c.endpoints)
 	if behind, isBehind := errors.AsType[*behindError](err); isBehind {
 		nextIndex = behind.aheadIndex
+	}
+	// Moving all new requests from a node that still takes some would overload the next one.
+	if admittedAt := failed.admittedAt.Load(); GetCode(err) == CodeOverloaded && admittedAt != nil && time.Since(*admittedAt) < failbackInterval {
+		return nextIndex
 	}
 	c.failbackCheckedAt.Store(new(time.Now()))
 	c.preferredIndex.CompareAndSwap(int32(failed.index), int32(nextIndex))

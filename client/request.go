@@ -102,6 +102,9 @@ func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) 
 	if c.config.AllowsStaleReads {
 		httpRequest.Header.Set(AllowStaleHeader, "true")
 	}
+	if current.followsOverload {
+		httpRequest.Header.Set(RetryHeader, "true")
+	}
 	if current.requiresReady {
 		httpRequest.Header.Set(RequireReadyHeader, "true")
 	}

@@ -136,6 +136,7 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 			return err
 		}
 		unfinished = nil
+		current.admittedAt.Store(new(time.Now()))
 		for index, transaction := range sent {
 			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
 				unfinished, err = append(unfinished, transaction), cmp.Or(err, cause)

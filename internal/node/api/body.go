@@ -67,7 +67,7 @@ func (b *meteredBody) checkPrefix(prefix []byte) error {
 	if b.policy.checkPrefix == nil {
 		return nil
 	}
-	return b.policy.checkPrefix(prefix)
+	return b.policy.checkPrefix(b.exchange, prefix)
 }
 
 // chargeBytes reports whether the body may grow by count bytes. Beyond the policy's limit it displaces stalled
@@ -169,7 +169,7 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 		body.releaseBytes()
 	}
 	if p.paceAnswer != nil {
-		p.paceAnswer(r.Context(), max(r.ContentLength, 0), response, err)
+		p.paceAnswer(r.Context(), body.exchange.attempt, max(r.ContentLength, 0), response, err)
 	}
 	if err == nil {
 		err = s.writeJSON(w, response)

@@ -33,6 +33,7 @@ type exchange struct {
 	// chargedBytes is the request's part of its connection's memory.
 	chargedBytes  int64
 	hasUnreadBody bool
+	attempt       submissionAttempt
 
 	// mutex keeps abort from using the writer after the handler has returned.
 	mutex                 sync.Mutex

@@ -78,3 +78,41 @@ func TestMonitorsAreServedAtTheConnectionLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyRetriesWaitForSpareCapacity(t *testing.T) {
+	var isFull atomic.Bool
+	network, node := startNode(t, apitest.Options{HasCapacity: func(string) bool { return !isFull.Load() }})
+	submit := func(id string, headers ...string) int {
+		body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(0, 3, id, 1, 0)}}))
+		return serveRequest(node, http.MethodPost, "/v1/transactions", string(body), headers...).Code
+	}
+	isFull.Store(true)
+	apitest.AssertEqual(t, "status at a full node", submit("refused"), http.StatusTooManyRequests)
+	isFull.Store(false)
+	node.RefusesRetries.Store(true)
+	apitest.AssertEqual(t, "status of a new request", submit("new"), http.StatusOK)
+	apitest.AssertEqual(t, "status of the refused body", submit("refused"), http.StatusTooManyRequests)
+	apitest.AssertEqual(t, "status of another node's refusal", submit("moved", client.RetryHeader, "true"), http.StatusTooManyRequests)
+	node.RefusesRetries.Store(false)
+	apitest.AssertEqual(t, "status with spare capacity", submit("refused"), http.StatusOK)
+	node.RefusesRetries.Store(true)
+	apitest.AssertEqual(t, "status of a repeat after its admission", submit("refused"), http.StatusOK)
+}
+
+func TestClientMarksItsRetryAndStaysWithAnOverloadedNode(t *testing.T) {
+	var isFull atomic.Bool
+	network, first := startNode(t, apitest.Options{HasCapacity: func(string) bool { return !isFull.Load() }})
+	second := network.AddNode(apitest.Options{})
+	c := network.NewClient(client.Config{URLs: []string{first.URL, second.URL}, MaxAttempts: 2})
+	testnet.Must(c.Submit(t.Context(), network.SignTransfer(0, 3, "early", 1, 0)))
+	isFull.Store(true)
+	second.RefusesRetries.Store(true)
+	_, err := c.Submit(t.Context(), network.SignTransfer(0, 3, "refused twice", 1, 0))
+	apitest.AssertEqual(t, "code at the second node", client.GetCode(err), client.CodeOverloaded)
+	second.RefusesRetries.Store(false)
+	testnet.Must(c.Submit(t.Context(), network.SignTransfer(0, 3, "moved", 1, 0)))
+	isFull.Store(false)
+	testnet.Must(c.Submit(t.Context(), network.SignTransfer(0, 3, "new", 1, 0)))
+	pendingCounts := [2]int{first.Ingress.CountPending(), second.Ingress.CountPending()}
+	apitest.AssertEqual(t, "pending transfers by node", pendingCounts, [2]int{2, 1})
+}

@@ -10,7 +10,7 @@ import (
 // checkParameters refuses the query parameters and headers that the route's parser
 // would drop or replace by a default. Huma refuses unknown parameters of a GET.
 func checkParameters(p *policy, r *http.Request) error {
-	booleanHeaders := []string{apitypes.RequireReadyHeader, apitypes.AllowStaleHeader}
+	booleanHeaders := []string{apitypes.RequireReadyHeader, apitypes.AllowStaleHeader, apitypes.RetryHeader}
 	for _, name := range append(booleanHeaders, apitypes.MinHeightHeader, apitypes.ClientVersionHeader) {
 		if err := checkSingleValue("header", name, r.Header[name]); err != nil {
 			return err

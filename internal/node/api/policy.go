@@ -48,9 +48,9 @@ type policy struct {
 	// needsWorker is set if a response can take many milliseconds of CPU time.
 	needsWorker bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
-	checkPrefix func(prefix []byte) error
+	checkPrefix func(e *exchange, prefix []byte) error
 	// paceAnswer, unless nil, gets the answer to a body of sizeBytes before it is written, and may block.
-	paceAnswer func(ctx context.Context, sizeBytes int64, response any, err error)
+	paceAnswer func(ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error)
 	// maxBodyBytes replaces maxBodyBytesPerPolicy if it is larger.
 	maxBodyBytes int64
 	// bodyBytes and bodyCount describe the large bodies of the requests in progress.

@@ -19,27 +19,42 @@ const (
 	maxRefusalDelay      = 10 * time.Second
 )
 
+// First attempts have these limits instead, which a tenfold overload does not reach. They bound
+// a client whose retries the node cannot recognize.
+const (
+	firstRefusalBurst         = 1 << 16
+	minFirstRefusalsPerSecond = 1000
+	firstRefusalsPerAdmission = 12
+)
+
 // refusalPacer delays the refusals that exceed the admissions plus a floor. A client
 // retries only after its answer, so this bounds the retries of one that ignores Retry-After.
-type refusalPacer struct{ budget *retrybudget.Budget }
+type refusalPacer struct{ retries, firstAttempts *retrybudget.Budget }
 
 func newRefusalPacer(slot time.Duration) refusalPacer {
-	return refusalPacer{retrybudget.New(retrybudget.Config{
-		Burst: refusalBurst, FloorPerSecond: minRefusalsPerSecond,
-		RecoveryPeriod: 2 * slot, MaxWaiters: maxDelayedRefusals,
-	})}
+	newBudget := func(burst, floorPerSecond float64) *retrybudget.Budget {
+		return retrybudget.New(retrybudget.Config{
+			Burst: burst, FloorPerSecond: floorPerSecond, RecoveryPeriod: 2 * slot, MaxWaiters: maxDelayedRefusals,
+		})
+	}
+	return refusalPacer{newBudget(refusalBurst, minRefusalsPerSecond), newBudget(firstRefusalBurst, minFirstRefusalsPerSecond)}
 }
 
 // paceAnswer runs before the answer to a submission of sizeBytes is written.
-func (p refusalPacer) paceAnswer(ctx context.Context, sizeBytes int64, response any, err error) {
-	cost := 1 + float64(sizeBytes)/bytesPerRefusal
-	if apitypes.GetCode(err) == apitypes.CodeOverloaded {
+func (p refusalPacer) paceAnswer(ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error) {
+	cost, isOverloaded := 1+float64(sizeBytes)/bytesPerRefusal, apitypes.GetCode(err) == apitypes.CodeOverloaded
+	if attempt.recordAnswer(isOverloaded); isOverloaded {
 		ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
 		defer cancel()
-		p.budget.Wait(ctx, cost)
+		if attempt.isRetry {
+			p.retries.Wait(ctx, cost)
+		} else {
+			p.firstAttempts.Wait(ctx, cost)
+		}
 	} else if submitted, isSubmitted := response.(*apitypes.SubmitResponse); isSubmitted {
-		admittedRatio := 1 - float64(countOverloaded(submitted))/float64(len(submitted.Results))
-		p.budget.RecordSuccess(refusalsPerAdmission * cost * admittedRatio)
+		admittedCost := cost * (1 - float64(countOverloaded(submitted))/float64(len(submitted.Results)))
+		p.retries.RecordSuccess(refusalsPerAdmission * admittedCost)
+		p.firstAttempts.RecordSuccess(firstRefusalsPerAdmission * admittedCost)
 	}
 }
 

@@ -82,17 +82,18 @@ type Server struct {
 	// genesisHashValues is the value of a header. net/http does not change it.
 	genesisHashValues []string
 	// cursorSuffix ends every entry cursor.
-	cursorSuffix string
-	handler      http.Handler
-	api          huma.API
-	mux          *http.ServeMux
-	policies     policies
-	metrics      *metrics
-	refusals     refusalMonitor
-	stalls       stallMonitor
-	readWorkers  *limiter.Limiter
-	feedWriters  *semaphore.Weighted
-	feedChunks   *lru.Cache[feedRange, func() (feedChunk, error)]
+	cursorSuffix  string
+	handler       http.Handler
+	api           huma.API
+	mux           *http.ServeMux
+	policies      policies
+	metrics       *metrics
+	refusals      refusalMonitor
+	refusedBodies refusalMemory
+	stalls        stallMonitor
+	readWorkers   *limiter.Limiter
+	feedWriters   *semaphore.Weighted
+	feedChunks    *lru.Cache[feedRange, func() (feedChunk, error)]
 
 	largeHeaderBytes, unauthorizedHeaderBytes atomic.Int64
 	// longProofs bounds the memory and the cores of all responses with many steps.
@@ -112,11 +113,12 @@ func New(config Config) (*Server, error) {
 	config.MaxMemoryBytes = cmp.Or(config.MaxMemoryBytes, maxClientMemoryBytes)
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(), mux: http.NewServeMux(),
-		stalls:       stallMonitor{waitingByLimiter: map[*limiter.Limiter]*list.List{}},
-		cursorSuffix: formatCursorSuffix(config.Genesis),
-		feedWriters:  semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
-		readWorkers:  limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
-		longProofs:   limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
+		stalls:        stallMonitor{waitingByLimiter: map[*limiter.Limiter]*list.List{}},
+		refusedBodies: newRefusalMemory(),
+		cursorSuffix:  formatCursorSuffix(config.Genesis),
+		feedWriters:   semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
+		readWorkers:   limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
+		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
 	s.genesisHashValues = []string{s.genesisHash.String()}
 	s.api, s.metrics, s.policies = newHumaAPI(s.mux), newMetrics(s), s.newPolicies()

@@ -40,23 +40,31 @@ type submitRequest struct {
 
 // checkCapacity refuses a request by the prefix of its body. A bulk request is refused whole if
 // one of its first transactions would be, and another if all would be, which makes overload cheap.
-func (s *Server) checkCapacity(prefix []byte) error {
-	if !s.config.Ingress.IsFull() {
-		return nil
+func (s *Server) checkCapacity(e *exchange, prefix []byte) (err error) {
+	if e.attempt = s.refusedBodies.describeAttempt(e.request, prefix); e.attempt.isRetry {
+		sizeBytes := base64.StdEncoding.DecodedLen(max(int(e.request.ContentLength), len(prefix)))
+		err = s.config.Ingress.AdmitRetry(sampleTransactions(prefix, 1), sizeBytes)
 	}
+	if err == nil && s.config.Ingress.IsFull() {
+		sample := sampleTransactions(prefix, sampledTransactionCount)
+		err = s.config.Ingress.CheckCapacity(sample, len(prefix) >= minBulkRequestBytes)
+	}
+	s.refusals.recordError(s.config.Now(), err)
+	return err
+}
+
+// sampleTransactions decodes up to maxCount transactions at the start of a body.
+func sampleTransactions(prefix []byte, maxCount int) (sample [][]byte) {
 	// The transactions are the only array of a valid request, and base64 has no comma.
 	_, elements, _ := bytes.Cut(prefix, []byte("["))
-	var sample [][]byte
 	for element := range bytes.SplitSeq(elements, []byte(",")) {
 		var next encodedTransaction
-		if len(sample) == sampledTransactionCount || next.UnmarshalText(bytes.Trim(element, "\"]} \t\r\n")) != nil {
+		if len(sample) == maxCount || next.UnmarshalText(bytes.Trim(element, "\"]} \t\r\n")) != nil {
 			break
 		}
 		sample = append(sample, next.bytes)
 	}
-	err := s.config.Ingress.CheckCapacity(sample, len(prefix) >= minBulkRequestBytes)
-	s.refusals.recordError(s.config.Now(), err)
-	return err
+	return sample
 }
 
 // decodeSubmission also returns the base64 errors by the index of their transaction.

@@ -4,7 +4,13 @@ import (
 	"context"
 	"runtime"
 	"slices"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/types"
 )
+
+var errNoSpareCapacity = apitypes.NewProblem(apitypes.CodeOverloaded, "new requests leave no capacity for this retry yet")
 
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
@@ -23,6 +29,19 @@ func (in *Ingress) IsFull() bool {
 // countExcessBytes returns by how much the queued submissions exceed what the quota has left.
 func (in *Ingress) countExcessBytes() int {
 	return int(in.queue.sizeBytes.Load()) - in.config.Quota.GetRemainingBytes()
+}
+
+// AdmitRetry returns the problem overloaded unless the node has spare capacity for the retry of a refused submission.
+// That has about sizeBytes of transactions, and starts with sample.
+func (in *Ingress) AdmitRetry(sample [][]byte, sizeBytes int) error {
+	var first types.RawTransaction
+	if len(sample) > 0 {
+		first, _ = apitypes.ParseTransaction(sample[0]) // The admission reports a malformed transaction.
+	}
+	if ledger.CountsAsOperation(&first) || in.config.Quota.AdmitRetry(string(first.Member), sizeBytes) {
+		return nil
+	}
+	return errNoSpareCapacity
 }
 
 // CheckCapacity lets a server refuse a submission that starts with sample before decoding it.

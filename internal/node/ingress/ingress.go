@@ -44,6 +44,7 @@ type Node interface {
 type Quota interface {
 	GetRemainingBytes() int
 	HasCapacity(member []byte) bool
+	AdmitRetry(member string, sizeBytes int) bool
 }
 
 // History is the part of history.Index that ingress reads.

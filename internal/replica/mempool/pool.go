@@ -173,15 +173,18 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.reviewBundles(finalized.Result.Registry)
 	p.probeNextTerm()
 	p.operations.updateLargestMember()
+	overdueDelay := p.Quota.tuning.OverdueDelay
 	p.Quota.adjustLimit(blockLoad{
-		overdueBytes: p.countOverdueBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
+		overdueBytes: p.countWaitingBytes(overdueDelay), lateBytes: p.countWaitingBytes(overdueDelay / 2),
+		validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
 		slotInterval: slotInterval,
 	})
 }
 
-func (p *Pool) countOverdueBytes() (sizeBytes int) {
-	deadline := p.ctx.Elapsed() - p.getTimeSinceSeal() - p.Quota.tuning.OverdueDelay
+// countWaitingBytes returns the size of the transfers that had waited for delay at the seal of the tip.
+func (p *Pool) countWaitingBytes(delay time.Duration) (sizeBytes int) {
+	deadline := p.ctx.Elapsed() - p.getTimeSinceSeal() - delay
 	for _, pending := range p.entries {
 		if pending.addedAt > deadline {
 			break

@@ -22,8 +22,8 @@ func (s rateSample) computeBytesPerSlot(slot time.Duration) int {
 
 // blockLoad describes the load after a block has released its transactions.
 type blockLoad struct {
-	// overdueBytes of the remaining transactions have waited for OverdueDelay.
-	overdueBytes int
+	// overdueBytes of the remaining transactions have waited for OverdueDelay, and lateBytes for half as long.
+	overdueBytes, lateBytes int
 	// fullBlockBytes is what the rules allow, and peakBlockBytes what a recent block has carried.
 	fullBlockBytes, peakBlockBytes int
 	validatorCount                 int
@@ -72,6 +72,9 @@ type Quota struct {
 	hasBacklog bool
 	// overloadBlockCount is the number of blocks until the overload ends, or 0.
 	overloadBlockCount int
+	// admittedBytes were added since finalizedAt.
+	admittedBytes int
+	retries       retryAllowance
 }
 
 func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
@@ -103,6 +106,14 @@ func (q *Quota) HasCapacity(member []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.isBelowLimit(member, q.getCurrentLimit())
+}
+
+// AdmitRetry reports whether a request that a node has refused as overload may be checked like a new one now.
+// It then counts against the allowance for retries.
+func (q *Quota) AdmitRetry(member string, sizeBytes int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.retries.admitRetry(member, sizeBytes, q.isBehind())
 }
 
 // isBelowLimit requires mutex.
@@ -177,6 +188,7 @@ func (q *Quota) reserveBytes(transaction *Transaction, limitBytes int) (hasCapac
 	defer q.mutex.Unlock()
 	if hasCapacity = q.isBelowLimit(transaction.Member, limitBytes); hasCapacity {
 		q.addSize(transaction.MemberName, len(transaction.Bytes))
+		q.admittedBytes += len(transaction.Bytes)
 	}
 	return hasCapacity
 }
@@ -210,7 +222,11 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	default:
 		q.limitBytes = q.maxBytes
 	}
-	q.resolvedBytes, q.finalizedAt = 0, q.ctx.Elapsed()
+	q.retries.renewLimit(slotSummary{
+		admittedBytes: q.admittedBytes, deliveredBytes: q.deliveredBytes, lateBytes: load.lateBytes,
+		wasFull: q.wasFull, wasCongested: q.wasCongested || q.hasBacklog, endsStall: endsStall,
+	})
+	q.admittedBytes, q.resolvedBytes, q.finalizedAt = 0, 0, q.ctx.Elapsed()
 	q.wasFull, q.wasCongested = false, false
 	q.updateLargestMember()
 }

@@ -91,6 +91,8 @@ type PeakConfig struct {
 	// and for RecoveryDuration after it.
 	Fault                                             string
 	BaselineDuration, FaultDuration, RecoveryDuration time.Duration
+	// RetryTimeout, unless 0, replaces clientTimeout as the time for which a client retries after refusals.
+	RetryTimeout time.Duration
 	// Blocks, unless nil, gets one line per block, and Trace is Config.Trace.
 	Blocks, Trace io.Writer
 }

@@ -60,8 +60,9 @@ func (r *peakRun) runLoad(duration time.Duration) {
 
 func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff time.Duration) {
 	h, cost := cmp.Or(tracked.ownHost, drawElement(r.random, r.clientHosts...)), refusalCost
+	raw, isRetry := &submitted.transaction, backoff > minClientBackoff
 	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
-	case h.addTransaction(submitted):
+	case (!isRetry || h.Replica().Pool.Quota.AdmitRetry(string(raw.Member), len(raw.Bytes))) && h.addTransaction(submitted):
 		r.pending[h.index][submitted.id], cost = tracked, admissionCost
 		r.samplesByID[submitted.id], tracked.stages.transaction = tracked, submitted.transaction.Bytes
 		r.Schedule(clientWait, func() {
@@ -69,7 +70,7 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 				drawElement(r.random, r.clientHosts...).addTransaction(submitted)
 			}
 		})
-	case tracked.latency >= clientTimeout:
+	case tracked.latency >= cmp.Or(r.config.RetryTimeout, clientTimeout):
 		tracked.isRefused = true
 	default:
 		r.Schedule(backoff/2+r.drawDuration(backoff/2), func() {

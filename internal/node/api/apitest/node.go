@@ -60,6 +60,7 @@ type Node struct {
 	// IsSkippingBlocks hides new blocks from the pending table, as a snapshot sync does.
 	IsSkippingBlocks atomic.Bool
 	ForkReport       atomic.Pointer[types.ForkReport]
+	RefusesRetries   atomic.Bool
 	HasSynced        atomic.Bool
 	SuspectedHeight  atomic.Uint64
 	PeerHeight       atomic.Uint64
@@ -194,6 +195,9 @@ func (n *Node) GetRemainingBytes() int {
 func (n *Node) HasCapacity(member []byte) bool {
 	return n.options.HasCapacity == nil || n.options.HasCapacity(string(member))
 }
+
+// AdmitRetry implements ingress.Quota.
+func (n *Node) AdmitRetry(string, int) bool { return !n.RefusesRetries.Load() }
 
 // CallPeers implements ingress.Node.
 func (n *Node) CallPeers(_ context.Context, requests []ingress.PeerRequest) (replies [][]byte, _ error) {

@@ -81,6 +81,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.Float64Var(&p.BurstFactor, "burst-factor", p.BurstFactor, "multiplier of the rate during a burst")
 	flags.DurationVar(&p.BurstInterval.Duration, "burst-interval", p.BurstInterval.Duration, "period of the bursts")
 	flags.DurationVar(&p.BurstDuration.Duration, "burst-duration", p.BurstDuration.Duration, "length of a burst")
+	flags.IntVar(&p.BurstCount, "burst-count", 0, "number of bursts (default unlimited)")
 	flags.Float64Var(&p.BatchRatio, "batch-ratio", p.BatchRatio, "share of transactions that are payment batches")
 	flags.IntVar(&p.BatchSize, "batch-size", p.BatchSize, "transfers in a payment batch")
 	flags.Float64Var(&p.DuplicateRatio, "duplicate-ratio", p.DuplicateRatio, "repeated or conflicting IDs per transaction")

@@ -40,6 +40,8 @@ type Profile struct {
 	BurstFactor   float64           `toml:"burst_factor"`
 	BurstInterval tomlfile.Duration `toml:"burst_interval"`
 	BurstDuration tomlfile.Duration `toml:"burst_duration"`
+	// BurstCount, unless 0, ends the bursts after that many.
+	BurstCount int `toml:"burst_count"`
 
 	// BatchRatio of the payments have BatchSize transfers. Half of these are atomic.
 	BatchRatio     float64 `toml:"batch_ratio"`
@@ -92,6 +94,7 @@ func (p *Profile) Validate() error {
 		checkRange("burst_factor", p.BurstFactor, 1, maxBurstFactor),
 		checkRange("burst_interval", p.BurstInterval.Duration, tickInterval, 24*time.Hour),
 		checkRange("burst_duration", p.BurstDuration.Duration, 0, p.BurstInterval.Duration),
+		checkRange("burst_count", p.BurstCount, 0, 1_000_000),
 		checkRange("batch_ratio", p.BatchRatio, 0, 1),
 		checkRange("batch_size", p.BatchSize, 1, types.MaxTransfersPerTransaction),
 		checkRange("duplicate_ratio", p.DuplicateRatio, 0, 1),
@@ -116,7 +119,8 @@ func checkRange[T int | float64 | time.Duration](key string, value, minimum, max
 }
 
 func (p *Profile) getRateAt(elapsed time.Duration) float64 {
-	if elapsed%p.BurstInterval.Duration >= p.BurstInterval.Duration-p.BurstDuration.Duration {
+	hasEnded := p.BurstCount > 0 && int(elapsed/p.BurstInterval.Duration) >= p.BurstCount
+	if !hasEnded && elapsed%p.BurstInterval.Duration >= p.BurstInterval.Duration-p.BurstDuration.Duration {
 		return p.Rate * p.BurstFactor
 	}
 	return p.Rate

@@ -32,6 +32,13 @@ func (h Histogram) addHistogram(other Histogram) {
 	}
 }
 
+func (h Histogram) countSamples() (totalCount uint64) {
+	for _, count := range h {
+		totalCount += count
+	}
+	return totalCount
+}
+
 // findQuantile returns the nearest-rank quantile of totalCount samples, of
 // which those that the histogram lacks are infinite.
 func (h Histogram) findQuantile(permille, totalCount uint64) Milliseconds {

@@ -85,8 +85,8 @@ func (r *Report) FormatText() string {
 	for _, w := range r.Windows {
 		fmt.Fprintf(&text, "%-29s p50_ms %v, p99_ms %v, worst_10s_p99_ms %v from %d s, ",
 			"window "+w.Name, w.P50, w.P99, w.WorstP99, w.WorstFrom)
-		fmt.Fprintf(&text, "settled_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
-			w.SettledPerSecond, w.RefusedPerSecond, w.UnfinishedCount)
+		fmt.Fprintf(&text, "settled_per_second %.0f, goodput_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
+			w.SettledPerSecond, w.GoodputPerSecond, w.RefusedPerSecond, w.UnfinishedCount)
 	}
 	for _, verdict := range r.Verdicts {
 		title := verdict.Name

@@ -54,8 +54,9 @@ func TestLatencyRunsFromTheScheduleAndUnfinishedIsInfinite(t *testing.T) {
 		newRequest(0, 0, time.Second, types.StatusPending, 60), retry)
 	expected := Figures{
 		SettledPerSecond: 9.8, P50: 3000, P99: Milliseconds(math.Inf(1)), Max: Milliseconds(math.Inf(1)), LagP99: 7, LagMax: 7,
-		WorstP99: Milliseconds(math.Inf(1)),
-		Counts:   Counts{ScheduledCount: 100, SettledCount: 98, RetriedCount: 58}, UnfinishedCount: 2,
+		GoodputPerSecond: 9.8,
+		WorstP99:         Milliseconds(math.Inf(1)),
+		Counts:           Counts{ScheduledCount: 100, SettledCount: 98, RetriedCount: 58}, UnfinishedCount: 2,
 	}
 	if actual := summary.ComputeFigures(); actual != expected {
 		t.Errorf("figures are %+v, expected %+v", actual, expected)

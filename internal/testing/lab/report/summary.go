@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/strictjson"
 	"marlowe.example/marrow/internal/testing/lab/record"
@@ -41,6 +42,10 @@ type Summary struct {
 	Latency Histogram `json:"latency_ms"`
 	Lag     Histogram `json:"lag_ms"`
 	Seconds Seconds   `json:"seconds"`
+	// Refusal runs from a first attempt to its refusal as overload.
+	Refusal Histogram `json:"refusal_ms"`
+	// ArrivedCount receipts arrived from Start to End, whenever their transfers were scheduled.
+	ArrivedCount uint64 `json:"arrived_count"`
 	// BlockHashes let a merge detect shards that saw different blocks at one height.
 	BlockHashes map[uint64]types.Hash `json:"block_hashes"`
 	Problems    []string              `json:"problems"`
@@ -63,6 +68,8 @@ type Counts struct {
 type Figures struct {
 	SettledPerSecond float64      `json:"settled_per_second"`
 	RefusedPerSecond float64      `json:"refused_per_second"`
+	GoodputPerSecond float64      `json:"goodput_per_second"`
+	RefusalP99       Milliseconds `json:"refusal_p99_ms,omitzero"`
 	P50              Milliseconds `json:"p50_ms"`
 	P99              Milliseconds `json:"p99_ms"`
 	Max              Milliseconds `json:"max_ms"`
@@ -77,7 +84,7 @@ type Figures struct {
 
 func newSummary() *Summary {
 	return &Summary{
-		Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, Seconds: Seconds{},
+		Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, Refusal: Histogram{}, Seconds: Seconds{},
 		BlockHashes: map[uint64]types.Hash{},
 	}
 }
@@ -88,7 +95,8 @@ func ParseSummary(data []byte) (*Summary, error) {
 	if err := strictjson.Decode(data, s); err != nil {
 		return nil, err
 	}
-	if s.Version != summaryVersion || s.Latency == nil || s.Lag == nil || s.Seconds == nil || s.BlockHashes == nil || s.End <= s.Start {
+	lacksHistogram := s.Latency == nil || s.Lag == nil || s.Refusal == nil
+	if s.Version != summaryVersion || lacksHistogram || s.Seconds == nil || s.BlockHashes == nil || s.End <= s.Start {
 		return nil, fmt.Errorf("not a complete load summary of version %d", summaryVersion)
 	}
 	return s, nil
@@ -113,6 +121,9 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 			return nil, nil, err
 		}
 		isSelected := (len(filter.Nodes) == 0 || slices.Contains(filter.Nodes, request.FirstNode)) && !slices.Contains(filter.ExceptNodes, request.FirstNode)
+		if isSelected && request.Answered >= total.Start && request.Answered < total.End {
+			total.ArrivedCount += countReceipts(request)
+		}
 		if !isSelected || request.Scheduled < total.Start || request.Scheduled >= total.End {
 			continue
 		}
@@ -136,8 +147,20 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 	return total, timeline, nil
 }
 
+// countReceipts counts those of payments.
+func countReceipts(request *record.Request) (count uint64) {
+	for _, answer := range request.Answers {
+		for _, run := range answer.Outcomes {
+			if answer.Kind == record.KindPayment && apitypes.HasReceipt(run.Status) && answer.IsFinal() {
+				count += uint64(run.RepeatCount) + 1
+			}
+		}
+	}
+	return count
+}
+
 func (s *Summary) addRequest(request *record.Request) {
-	var transferCount, receiptCount, openCount uint64
+	var transferCount, openCount uint64
 	for _, answer := range request.Answers {
 		if answer.Kind != record.KindPayment {
 			continue
@@ -150,9 +173,9 @@ func (s *Summary) addRequest(request *record.Request) {
 		for _, run := range answer.Outcomes {
 			switch count := uint64(run.RepeatCount) + 1; run.Status {
 			case types.StatusSettled:
-				s.SettledCount, receiptCount = s.SettledCount+count, receiptCount+count
+				s.SettledCount += count
 			case types.StatusRejected:
-				s.RejectedCount, receiptCount = s.RejectedCount+count, receiptCount+count
+				s.RejectedCount += count
 			}
 		}
 	}
@@ -162,13 +185,17 @@ func (s *Summary) addRequest(request *record.Request) {
 		s.Lag.addSamples(request.Sent.Sub(request.Scheduled), transferCount)
 		if request.ErrorCode == client.CodeOverloaded {
 			s.RefusedCount += openCount
+			// A response with any receipt has waited for its block.
+			if openCount == transferCount {
+				s.Refusal.addSamples(request.Answered.Sub(request.Sent), openCount)
+			}
 		} else if request.IsUnsent {
 			s.UnsentCount += openCount
 		}
 	case 1:
 		s.RetriedCount += transferCount
 	}
-	if receiptCount > 0 {
+	if receiptCount := countReceipts(request); receiptCount > 0 {
 		s.Latency.addSamples(request.Answered.Sub(request.Scheduled), receiptCount)
 		s.extendReceiptSpan(request.Answered, request.Answered)
 	}
@@ -201,6 +228,8 @@ func (s *Summary) Merge(other *Summary) error {
 	s.MaxUnfinishedCount += other.MaxUnfinishedCount
 	s.Latency.addHistogram(other.Latency)
 	s.Lag.addHistogram(other.Lag)
+	s.Refusal.addHistogram(other.Refusal)
+	s.ArrivedCount += other.ArrivedCount
 	s.Seconds.addSeconds(other.Seconds)
 	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)
 	for height, hash := range other.BlockHashes {
@@ -222,6 +251,8 @@ func (s *Summary) ComputeFigures() Figures {
 		WorstFrom:        worstFrom,
 		SettledPerSecond: float64(s.SettledCount) / period.Seconds(),
 		RefusedPerSecond: float64(s.RefusedCount) / max(time.Millisecond, s.End.Sub(s.Start)).Seconds(),
+		GoodputPerSecond: float64(s.ArrivedCount) / max(time.Millisecond, s.End.Sub(s.Start)).Seconds(),
+		RefusalP99:       s.Refusal.findQuantile(990, s.Refusal.countSamples()),
 		P50:              s.Latency.findQuantile(500, s.ScheduledCount),
 		P99:              s.Latency.findQuantile(990, s.ScheduledCount),
 		Max:              s.Latency.findQuantile(1000, s.ScheduledCount),

@@ -1,0 +1,79 @@
+package mempool
+
+import "testing"
+
+const testCapacityBytes, testRetryBytes = 1_200_000, 1000
+
+var overloadedSlot = slotSummary{
+	admittedBytes: testCapacityBytes, deliveredBytes: testCapacityBytes, wasFull: true, wasCongested: true,
+}
+
+// offerRetries returns how much of twice the capacity a admits.
+func offerRetries(a *retryAllowance, isBehind bool) (admittedBytes int) {
+	for admittedBytes < 2*testCapacityBytes && a.admitRetry("flood", testRetryBytes, isBehind) {
+		admittedBytes += testRetryBytes
+	}
+	return admittedBytes
+}
+
+func checkRetries(t *testing.T, a *retryAllowance, situation string, minRatio, maxRatio float64) (admittedBytes int) {
+	t.Helper()
+	admittedBytes = offerRetries(a, false)
+	if ratio := float64(admittedBytes) / testCapacityBytes; ratio < minRatio || ratio > maxRatio {
+		t.Fatalf("%s, retries get %.2f of the capacity, expected %.2f to %.2f", situation, ratio, minRatio, maxRatio)
+	}
+	return admittedBytes
+}
+
+func newOverloadedAllowance() *retryAllowance {
+	a := new(retryAllowance)
+	for range minOverloadedBlocks {
+		a.renewLimit(overloadedSlot)
+	}
+	return a
+}
+
+func TestRetriesAreUnlimitedAfterAFaultOrAStall(t *testing.T) {
+	a := new(retryAllowance)
+	for range 3 {
+		for range minOverloadedBlocks - 1 {
+			a.renewLimit(overloadedSlot)
+			checkRetries(t, a, "after a late block", 2, 2)
+		}
+		a.renewLimit(slotSummary{})
+	}
+	a = newOverloadedAllowance()
+	a.renewLimit(slotSummary{wasFull: true, wasCongested: true, endsStall: true})
+	checkRetries(t, a, "after a stall", 2, 2)
+}
+
+func TestRetriesGetWhatNewRequestsLeave(t *testing.T) {
+	const newBytes = testCapacityBytes / 6
+	a := newOverloadedAllowance()
+	retryBytes := checkRetries(t, a, "during the overload", 0.12, 0.13)
+	if !a.admitRetry("small", testRetryBytes, false) {
+		t.Fatal("one member's retries exclude another's")
+	}
+	a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes})
+	if admittedBytes := offerRetries(a, true); admittedBytes != retryBytes {
+		t.Fatalf("a node that is behind admits %d bytes of retries, expected %d", admittedBytes, retryBytes)
+	}
+	retryBytes += checkRetries(t, a, "beyond the minimum after the overload", 0.36, 0.39)
+	a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes, lateBytes: testCapacityBytes / 20})
+	retryBytes = checkRetries(t, a, "after a block that left transfers late", 0.27, 0.30)
+	for range 30 {
+		a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes})
+		retryBytes = offerRetries(a, false)
+	}
+	if retryBytes < 2*testCapacityBytes {
+		t.Fatalf("retries get %d bytes after 30 timely blocks, expected twice the estimated capacity", retryBytes)
+	}
+}
+
+func TestAllowanceEndsWithTheBacklog(t *testing.T) {
+	a := newOverloadedAllowance()
+	for range minIdleBlocks {
+		a.renewLimit(slotSummary{})
+	}
+	checkRetries(t, a, "after blocks without a refusal", 2, 2)
+}
