@@ -19,9 +19,11 @@ const (
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
 	maxGroupItems = 1000
 	// groupInterval separates the starts of groups unless they are full. A group shares one signature batch, ID check
-	// and loop event. busyGroupInterval applies while minBusyWaiters wait, and gives 8,000 requests/s groups of 160.
+	// and loop event. busyGroupInterval applies from minBusyWaiters waiting requests or minBusyTransfers
+	// pending transfers, and gives 8,000 requests/s groups of 160.
 	groupInterval     = 4 * time.Millisecond
 	busyGroupInterval = 20 * time.Millisecond
+	minBusyTransfers  = 1 << 14
 	minBusyWaiters    = 1024
 	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
 	// peers, so the next group's admission starts.
@@ -155,7 +157,7 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 			defer time.AfterFunc(maxAdmissionWait, release).Stop()
 			in.admitGroup(ctx, submissions)
 		})
-		if !hasMore && in.waitingCount.Load() >= minBusyWaiters {
+		if !hasMore && (in.waitingCount.Load() >= minBusyWaiters || in.CountPending() >= minBusyTransfers) {
 			time.Sleep(busyGroupInterval)
 		} else if !hasMore {
 			time.Sleep(groupInterval)

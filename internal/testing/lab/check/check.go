@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -18,6 +19,8 @@ import (
 
 const (
 	maxViolations = 200
+	// gcPercent is high, because the check allocates much and keeps little.
+	gcPercent = 250
 	// maxConcurrentShards bounds the memory for transfers. Each shard uses up to eight cores.
 	maxConcurrentShards = 3
 )
@@ -37,6 +40,7 @@ func Run(directory string) ([]record.Verdict, error) {
 
 // RunShards checks some or all shards of one load together.
 func RunShards(directories []string, options Options) ([]record.Verdict, error) {
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	return runWithLimits(directories, options, defaultSpillLimits)
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	fastjson "github.com/segmentio/encoding/json"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/internal/base/codec"
 )
@@ -78,7 +79,28 @@ func (s Stream[T]) scanFile(path string, yield func(*T, error) bool) error {
 	return scanLines(bufio.NewReaderSize(file, fileBufferBytes), yield)
 }
 
+// scanChunks decodes on another goroutine, a few chunks ahead of yield.
 func scanChunks[T any](compressed io.Reader, yield func(*T, error) bool) error {
+	const maxDecodedChunks = 16
+	chunks, stopped := make(chan chunk[T], maxDecodedChunks), make(chan struct{})
+	var decoder errgroup.Group
+	decoder.Go(func() error {
+		defer close(chunks)
+		return decodeChunks(compressed, chunks, stopped)
+	})
+	for values := range chunks {
+		for index := range values {
+			if !yield(&values[index], nil) {
+				close(stopped)
+				_ = decoder.Wait() // After a false result, yield must not get an error either.
+				return nil
+			}
+		}
+	}
+	return decoder.Wait()
+}
+
+func decodeChunks[T any](compressed io.Reader, chunks chan<- chunk[T], stopped <-chan struct{}) error {
 	reader, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(2))
 	if err != nil {
 		return err
@@ -98,10 +120,10 @@ func scanChunks[T any](compressed io.Reader, yield func(*T, error) bool) error {
 		if err := cmp.Or(err, codec.Decode(buffer.Bytes(), &values)); err != nil {
 			return fmt.Errorf("chunk %d: %w", chunkIndex, err)
 		}
-		for index := range values {
-			if !yield(&values[index], nil) {
-				return nil
-			}
+		select {
+		case chunks <- values:
+		case <-stopped:
+			return nil
 		}
 	}
 }
