@@ -340,3 +340,23 @@ func TestFirstBlockAfterAHaltLongerThanUnbondingRestoresAdmission(t *testing.T) 
 	f.FinalizeBlockAfter(2*time.Duration(f.Genesis.UnbondingBlocks)*f.Genesis.SlotDuration(), nil)
 	f.assertSubmit("id_conflict | pending", f.signTransfer("old-0", 2), f.signTransfer("new", 1))
 }
+
+// firstPrunedHistory reports the outcome of the first searched ID as pruned.
+type firstPrunedHistory struct{ ingress.History }
+
+func (h firstPrunedHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.History.FindOutcomes(ctx, ids)
+	if len(positions) > 0 {
+		positions[0], coverage.PrunedHeight = history.NewPrunedPosition(1), 1
+	}
+	return positions, coverage, err
+}
+
+func TestProofOmitsTheOutcomesOfARefusedTransaction(t *testing.T) {
+	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return firstPrunedHistory{complete} }})
+	transfers := apitest.NewTransfers("old", 4)
+	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers[0]))
+	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers[1:]...))
+	results, _ := f.node.Client.Submit(t.Context(), f.SignWithLifetime(time.Minute, transfers[:2]...), f.SignWithLifetime(time.Minute, transfers[3]))
+	apitest.AssertEqual(t, "status of the other transaction", results[1].Outcomes[0].Status, types.StatusSettled)
+}

@@ -16,7 +16,11 @@ var errPartialRepeat = apitypes.NewProblem(apitypes.CodePartialRepeat, "another 
 func (in *Ingress) buildResponse(s *submission) (*apitypes.SubmitResponse, error) {
 	outcomes, proven := make([]apitypes.Outcome, len(s.items)), make([]*item, 0, len(s.items))
 	for index := range s.items {
-		if outcomes[index] = s.items[index].describe(); outcomes[index].HasReceipt() {
+		// A refused transaction has no outcomes, so its client could not compute their leaves.
+		if s.items[index].transaction.problem != nil {
+			continue
+		}
+		if outcomes[index] = s.items[index].buildOutcome(); outcomes[index].HasReceipt() {
 			proven = append(proven, &s.items[index])
 		}
 	}
@@ -46,8 +50,8 @@ func (in *Ingress) buildResponse(s *submission) (*apitypes.SubmitResponse, error
 
 func (b *outcomeBlock) getHeight() uint64 { return b.finality.ProvenHeader().Height }
 
-// describe returns the item's answer. It is unused for a refused transaction.
-func (i *item) describe() apitypes.Outcome {
+// buildOutcome returns the item's answer.
+func (i *item) buildOutcome() apitypes.Outcome {
 	answer := apitypes.Outcome{ID: string(i.id)}
 	switch otherKey, isSame := i.matchContent(); {
 	case isSame:
