@@ -32,7 +32,7 @@ const (
 	ClientVersionHeader = "Marrow-Client-Version"
 )
 
-// RetryHeader, if "true", marks a submission that any node has just refused as overloaded. During
+// RetryHeader, if "true", marks a submission that any node has refused as overloaded. During
 // an overload, such retries get the capacity that new submissions leave.
 const RetryHeader = "Marrow-Retry"
 

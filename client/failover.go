@@ -42,17 +42,23 @@ type endpoint struct {
 	probe   probeCache
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
-	// admittedAt is the time of the last submission that the node has not refused whole, or nil.
-	admittedAt atomic.Pointer[time.Time]
+	// answeredAt is the time of the node's last response, and admittedAt that of the last
+	// submission that it has not refused whole. Each is nil before the first.
+	answeredAt, admittedAt atomic.Pointer[time.Time]
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
 	ancestorHashes sync.Map
+}
+
+func hasHappenedWithin(event *atomic.Pointer[time.Time], duration time.Duration) bool {
+	eventTime := event.Load()
+	return eventTime != nil && time.Since(*eventTime) < duration
 }
 
 // attempt is one try of a call on one node.
 type attempt struct {
 	*endpoint
 	requiresReady, isFirstOnNode bool
-	// followsOverload is set if the previous attempt was refused as overloaded.
+	// followsOverload is set if an earlier attempt of the call was refused as overloaded.
 	followsOverload bool
 	// isProbe exempts the request from being probed itself.
 	isProbe bool
@@ -103,9 +109,10 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 	var verifiedProofs map[string]*types.FinalityProof
 	reportsInheritedByNode := map[int]bool{}
 	var inheritedErr error
+	var wasRefused bool
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
-		current.isFirstOnNode, current.followsOverload = failureCount < nodeCount, GetCode(lastErr) == CodeOverloaded
+		current.isFirstOnNode, current.followsOverload = failureCount < nodeCount, wasRefused
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {
@@ -144,12 +151,13 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {
 			return lastErr
 		}
-		isOverloaded := GetCode(err) == CodeOverloaded
-		if isOverloaded || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
-			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), isOverloaded)
+		// Once a call has met an overload, its other failures are likely to have the same cause.
+		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !errors.Is(err, ErrPending) && !current.hasProgressed
+		if wasRefused || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
+			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), wasRefused)
 			waitBackoff(ctx, retryDelay)
 		}
-		if isOverloaded {
+		if wasRefused {
 			budget.Wait(ctx, 1)
 			// A retry that succeeds returns its cost, so a backlog drains as fast as the nodes take it.
 			credit = 1 + failedRetriesPerSuccess
@@ -193,7 +201,7 @@ func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) i
 		nextIndex = behind.aheadIndex
 	}
 	// Moving all new requests from a node that still takes some would overload the next one.
-	if admittedAt := failed.admittedAt.Load(); GetCode(err) == CodeOverloaded && admittedAt != nil && time.Since(*admittedAt) < failbackInterval {
+	if GetCode(err) == CodeOverloaded && hasHappenedWithin(&failed.admittedAt, failbackInterval) {
 		return nextIndex
 	}
 	c.failbackCheckedAt.Store(new(time.Now()))

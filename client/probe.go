@@ -92,6 +92,10 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 		if replacement, isReplaced := errors.AsType[*behindError](err); isReplaced {
 			return maxProbeInterval, replacement
 		}
+		// The probe can queue behind a burst's uploads. Abandoning those would repeat them all, and prolong the queue.
+		if hasHappenedWithin(&node.answeredAt, probeTimeout/2) {
+			return maxProbeInterval, nil
+		}
 		return maxProbeInterval, errNodeSilent
 	}
 	slot := time.Duration(status.SlotMilliseconds) * time.Millisecond
@@ -131,7 +135,7 @@ func (c *Client) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(probeTimeout/2, func() {
-		if c.findNodeAhead(node, 0, maxComparedNodes) != nil {
+		if !hasHappenedWithin(&node.answeredAt, probeTimeout/2) && c.findNodeAhead(node, 0, maxComparedNodes) != nil {
 			cancel()
 		}
 	}).Stop()

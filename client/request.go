@@ -67,6 +67,7 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 		return err
 	}
 	defer response.Body.Close()
+	current.answeredAt.Store(new(time.Now()))
 	monitor.body = response.Body
 	if err := c.checkNetwork(ctx, current.endpoint, r, response); err != nil {
 		return err
