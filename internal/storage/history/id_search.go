@@ -167,9 +167,12 @@ func (s *runSearch) releaseSources() {
 func (s *runSearch) readSources() (failed *run, err error) {
 	var probes []probe
 	for _, source := range s.sources {
-		for _, key := range source.keys {
-			isAbsent := source.lastHeight <= s.absentHeights[key.Value]
-			if isAbsent || (source.filter != nil && !source.filter.MayContain(key.Key)) {
+		keys := source.keys
+		if source.filter != nil {
+			keys = source.filter.AppendCandidates(nil, keys)
+		}
+		for _, key := range keys {
+			if source.lastHeight <= s.absentHeights[key.Value] {
 				continue
 			}
 			if probes = append(probes, probe{source.run, key}); len(probes) == probesPerStep {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+
+	"marlowe.example/marrow/internal/base/cacheline"
 )
 
-// With 1,024 buckets, the ends that inserts write to stay in the CPU cache, and a
-// lookup among half a million records scans 512 tags.
+// With 4,096 buckets, the ends that inserts write to stay in the CPU cache, and a
+// lookup among half a million records scans 128 tags.
 const (
-	memoryBucketBits  = 10
+	memoryBucketBits  = 12
 	memoryBucketCount = 1 << memoryBucketBits
 )
 
@@ -64,6 +66,9 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 		return
 	}
 	for keyIndex, key := range keys {
+		if keyIndex%keysPerPrefetch == 0 {
+			m.prefetchTags(keys[keyIndex:min(keyIndex+keysPerPrefetch, len(keys))])
+		}
 		bucket := &m.buckets[selectBucket(key)]
 		for index := 0; ; index++ {
 			distance := bytes.IndexByte(bucket.tags[index:], selectTag(key))
@@ -75,6 +80,21 @@ func (m *Memory) Find(keys []uint64, visit func(keyIndex int, value uint64)) {
 			}
 		}
 	}
+}
+
+// prefetchTags loads the buckets of keys, and then both ends of their tags.
+func (m *Memory) prefetchTags(keys []uint64) {
+	addresses := make(cacheline.Addresses, 0, 2*keysPerPrefetch)
+	for _, key := range keys {
+		addresses = cacheline.Append(addresses, &m.buckets[selectBucket(key)].tags)
+	}
+	addresses = addresses.Prefetch()
+	for _, key := range keys {
+		if tags := m.buckets[selectBucket(key)].tags; len(tags) > 0 {
+			addresses = cacheline.Append(cacheline.Append(addresses, &tags[0]), &tags[len(tags)-1])
+		}
+	}
+	addresses.Prefetch()
 }
 
 // All yields the records in any order.

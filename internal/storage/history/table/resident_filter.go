@@ -1,6 +1,14 @@
 package table
 
+import (
+	"slices"
+
+	"marlowe.example/marrow/internal/base/cacheline"
+)
+
 const (
+	// keysPerPrefetch lookups overlap their cache misses.
+	keysPerPrefetch = 64
 	// residentBitsPerKey gives about one false positive in 10,000.
 	residentBitsPerKey = 24
 	wordsPerBlock      = 8
@@ -34,6 +42,24 @@ func (r Reader) BuildResidentFilter(hashed *Hashed) (_ ResidentFilter, err error
 // locateBlock returns the block of key, and six bits per word that select the key's bit.
 func (f ResidentFilter) locateBlock(key uint64) (block *[wordsPerBlock]uint64, selectors uint64) {
 	return &f[Prefix{}.scaleKey(key, uint64(len(f)))], key * spreadFactor >> (64 - 6*wordsPerBlock)
+}
+
+// AppendCandidates appends those of records for whose keys MayContain is true.
+func (f ResidentFilter) AppendCandidates(candidates, records []Record) []Record {
+	addresses := make(cacheline.Addresses, 0, keysPerPrefetch)
+	for group := range slices.Chunk(records, keysPerPrefetch) {
+		for _, record := range group {
+			block, _ := f.locateBlock(record.Key)
+			addresses = cacheline.Append(addresses, block)
+		}
+		addresses = addresses.Prefetch()
+		for _, record := range group {
+			if f.MayContain(record.Key) {
+				candidates = append(candidates, record)
+			}
+		}
+	}
+	return candidates
 }
 
 // MayContain returns false only if no record has key.
