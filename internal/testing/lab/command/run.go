@@ -94,6 +94,7 @@ func newBenchCommand() *cobra.Command {
 	set.IntVar(&s.Network.AccountCount, "accounts", 0, "total number of accounts (default 100 per member)")
 	set.DurationVar(&s.Network.Slot.Duration, "slot", 0, "slot duration (default 2s)")
 	set.UintSliceVar(&stakes, "stakes", nil, "each validator's stake (default a range of 100x)")
+	set.Var((*indexList)(&s.Network.ArchiveNodeIndexes), "archive-nodes", "three or more (default the five largest)")
 	set.Var(&loadNodes, "load-nodes", "the nodes that get the load (default all)")
 	set.DurationVar(&s.Network.Retention.Duration, "retention", 0, "replaces the nodes' retention")
 	set.Uint64Var(&s.Network.GroupBlocks, "group-blocks", 0, "blocks that pruning removes at once (default 1024)")

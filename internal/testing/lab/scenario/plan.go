@@ -115,9 +115,12 @@ func (p *Plan) resolveNetwork() (*resolver, error) {
 	// Each validator of a devnet has a member of its own, so the default list has the largest.
 	archiveCount := cmp.Or(network.ArchiveNodeCount, min(len(deposits), types.DefaultArchiveNodeCount))
 	archiveSelector := &Selector{Count: archiveCount, Order: "largest"}
+	if len(network.ArchiveNodeIndexes) > 0 {
+		archiveSelector = &Selector{Indexes: network.ArchiveNodeIndexes}
+	}
 	if r.resolved[archiveGroup], err = r.selectValidators(archiveSelector, r.resolved[allGroup]); err != nil {
 		return nil, fmt.Errorf("network: archive_nodes: %w", err)
-	} else if network.ArchiveNodeCount != 0 {
+	} else if network.ArchiveNodeCount != 0 || len(network.ArchiveNodeIndexes) > 0 {
 		for _, index := range slices.Sorted(slices.Values(r.resolved[archiveGroup])) {
 			p.Spec.ArchiveNodes = append(p.Spec.ArchiveNodes, types.NodeID(index))
 		}

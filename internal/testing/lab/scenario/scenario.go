@@ -85,6 +85,8 @@ type Network struct {
 	GroupBlocks uint64            `toml:"group_blocks"`
 	// ArchiveNodeCount, unless 0, is the number of the largest validators that the genesis names as archive nodes.
 	ArchiveNodeCount int `toml:"archive_nodes"`
+	// ArchiveNodeIndexes, unless empty, names them instead.
+	ArchiveNodeIndexes []int `toml:"-"`
 	// Pairs names the group of validators that run a second instance.
 	Pairs string `toml:"pairs"`
 	// Clients lists the groups that get the load, by default all.
