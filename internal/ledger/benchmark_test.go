@@ -49,7 +49,7 @@ func newWorkload(accountCount uint64, isSkewed bool) *workload {
 	}
 	config := testnet.Config{Stakes: stakes, AccountsPerMember: uint32(accountCount / benchmarkMembers)}
 	config.Edit = func(g *types.Genesis) {
-		g.MaxBlockBytes, g.MaxBlockSignatures, g.MaxBlockTransfers = 128<<20, 1<<21, 1<<21
+		g.MaxBlockBytes, g.MaxBlockSignatures, g.MaxBlockTransfers = types.MaxBlockBytesLimit, 1<<21, 1<<21
 	}
 	w := &workload{Network: testnet.New(config), accountCount: accountCount, transfersPerBlock: 2 * *benchmarkRate}
 	w.source = rand.NewChaCha8([32]byte{})
