@@ -25,6 +25,5 @@ delete the last copy, because no node knew what the others kept.
 **What remains.** Three full archive nodes of five cannot all keep voting without losing data, so the third stops. An attestation that is in flight when its
 node withdraws a group can cover that group for a few blocks. Sampling cannot tell a node that stores a block from one that fetches it on demand.
 
-**Headers are not bounded yet.** Each node still keeps about 3 kB per block, and an erased one backfills all headers. The history root could prove a fetched
-header. But the prover recomputes the low levels of its tree from headers, and the fork search, the audit and the vote index read them on lanes that must not wait for
-a peer. Bounding them needs a second, blocking view of the store for the API, and a surround check that does not need old links.
+**Headers were not bounded at first.** Each node kept about 3 kB per block, and an erased one backfilled all headers. [Pruning them](pruned-headers.md) needed a second, blocking
+view of the store for the API, and a surround check that does not need old links.
