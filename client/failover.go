@@ -152,7 +152,8 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 			return lastErr
 		}
 		// Once a call has met an overload, its other failures are likely to have the same cause.
-		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !errors.Is(err, ErrPending) && !current.hasProgressed
+		wasAdmitted := errors.Is(err, ErrPending) || current.hasProgressed
+		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !wasAdmitted
 		if wasRefused || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), wasRefused)
 			waitBackoff(ctx, retryDelay)

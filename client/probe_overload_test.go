@@ -25,14 +25,16 @@ func (queuedStatusTransport) RoundTrip(request *http.Request) (*http.Response, e
 func TestNodeThatAnswersOtherRequestsIsNotSilent(t *testing.T) {
 	for requestCount, expected := range map[int]error{1: errNodeSilent, 30: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			c, err := New(Config{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Transport: queuedStatusTransport{}})
+			urls := []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}
+			c, err := New(Config{URLs: urls, Transport: queuedStatusTransport{}})
 			if err != nil {
 				t.Fatal(err)
 			}
 			verdict := make(chan error, 1)
 			go func() { verdict <- c.checkNode(c.endpoints[0]) }()
 			for range requestCount {
-				if _, err := c.fetchBytes(t.Context(), &attempt{endpoint: c.endpoints[0]}, request{path: "/v1/members"}); err == nil {
+				_, err := c.fetchBytes(t.Context(), &attempt{endpoint: c.endpoints[0]}, request{path: "/v1/members"})
+				if err == nil {
 					t.Fatal("the request succeeded, expected a refusal")
 				}
 				time.Sleep(100 * time.Millisecond)

@@ -203,7 +203,8 @@ func (c *Client) sendTransactions(ctx context.Context, current *attempt, transac
 	for index, transaction := range transactions {
 		submission.Transactions[index] = transaction.raw.Bytes
 	}
-	body, err := c.fetchBytes(ctx, current, request{path: "/v1/transactions", body: submitjson.EncodeRequest(&submission), wait: wait})
+	post := request{path: "/v1/transactions", body: submitjson.EncodeRequest(&submission), wait: wait}
+	body, err := c.fetchBytes(ctx, current, post)
 	if err != nil {
 		return nil, err
 	}

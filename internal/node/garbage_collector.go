@@ -35,8 +35,10 @@ func selectGCPercent(liveBytes, stackBytes, scannedBytes uint64) int {
 	heapPercent := min(100*heapHeadroomBytes/liveBytes, maxGCPercent)
 	largeHeapPercent := min(100*maxHeapHeadroomBytes/liveBytes, largeHeapGCPercent)
 	// The runtime applies the percentage to the heap and the stacks.
-	requestBytes := max(headroomPerStackByte*stackBytes, headroomPerScannedByte*(scannedBytes-min(scannedBytes, freeScannedBytes)))
-	requestPercent := min(100*requestBytes/liveBytes, maxRequestGCPercent, 100*maxRequestHeadroomBytes/(liveBytes+stackBytes))
+	scannedBytes -= min(scannedBytes, freeScannedBytes)
+	requestBytes := max(headroomPerStackByte*stackBytes, headroomPerScannedByte*scannedBytes)
+	requestPercent := min(100*requestBytes/liveBytes, maxRequestGCPercent,
+		100*maxRequestHeadroomBytes/(liveBytes+stackBytes))
 	return int(max(minGCPercent, heapPercent, largeHeapPercent, requestPercent))
 }
 

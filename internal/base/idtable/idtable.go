@@ -124,7 +124,8 @@ func (t *Table[K, V]) All() iter.Seq2[K, *V] {
 func (t *Table[K, V]) Prefetch(keyCount int, getKey func(index int) K) {
 	addresses := make(cacheline.Addresses, 0, prefetchCount)
 	for index := 0; index < keyCount && len(t.slots) > 0; index++ {
-		if addresses = cacheline.Append(addresses, &t.slots[t.getHomeIndex(getKey(index))]); len(addresses) == prefetchCount {
+		addresses = cacheline.Append(addresses, &t.slots[t.getHomeIndex(getKey(index))])
+		if len(addresses) == prefetchCount {
 			addresses = addresses.Prefetch()
 		}
 	}

@@ -190,7 +190,7 @@ func DecodeCompactRequest(data []byte, request *apitypes.SubmitRequest) (isCompa
 }
 
 // DecodeResponse fills response from data. It passes to decode what it cannot read itself.
-func DecodeResponse(data []byte, response *apitypes.SubmitResponse, decode func(data []byte, destination any) error) error {
+func DecodeResponse(data []byte, response *apitypes.SubmitResponse, decode func([]byte, any) error) error {
 	head, rest, isFound := bytes.Cut(data, []byte(resultsPrefix))
 	// Without a further brace or bracket, the results belong to the outermost object.
 	if !isFound || bytes.LastIndexAny(head, "{[") != 0 {
@@ -235,7 +235,8 @@ func (s *scanner) readOutcome(outcome *apitypes.Outcome) (isPlain bool) {
 	if !s.skipText(idPrefix) {
 		return false
 	}
-	if outcome.ID = string(s.readUntilQuote()); countUnescaped(outcome.ID) < len(outcome.ID) || !s.skipText(statusPrefix) {
+	outcome.ID = string(s.readUntilQuote())
+	if countUnescaped(outcome.ID) < len(outcome.ID) || !s.skipText(statusPrefix) {
 		return false
 	}
 	for _, status := range plainStatuses {
@@ -243,7 +244,8 @@ func (s *scanner) readOutcome(outcome *apitypes.Outcome) (isPlain bool) {
 			if !s.skipText(`"`) {
 				return false
 			}
-			outcome.Status, outcome.Height, outcome.Index = status, uint64(s.readNumber(heightPrefix)), s.readNumber(indexPrefix)
+			outcome.Status, outcome.Height = status, uint64(s.readNumber(heightPrefix))
+			outcome.Index = s.readNumber(indexPrefix)
 			return s.skipText("}")
 		}
 	}

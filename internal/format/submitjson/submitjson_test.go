@@ -52,10 +52,12 @@ var (
 	})
 	responses = rapid.Custom(func(t *rapid.T) *apitypes.SubmitResponse {
 		response := &apitypes.SubmitResponse{Results: rapid.SliceOfN(results, 0, 3).Draw(t, "results")}
-		response.Height, response.BlockTime = uint64(numbers.Draw(t, "height")), time.UnixMilli(int64(numbers.Draw(t, "time"))).UTC()
+		response.Height = uint64(numbers.Draw(t, "height"))
+		response.BlockTime = time.UnixMilli(int64(numbers.Draw(t, "time"))).UTC()
 		response.IsDisputed = rapid.IntRange(0, 9).Draw(t, "variant") == 7
 		for range rapid.IntRange(0, 2).Draw(t, "proof count") {
-			response.Proofs = append(response.Proofs, apitypes.BlockProof{Finality: []byte(`{"header":{}}`), Nodes: []byte{1, 2}})
+			proof := apitypes.BlockProof{Finality: []byte(`{"header":{}}`), Nodes: []byte{1, 2}}
+			response.Proofs = append(response.Proofs, proof)
 		}
 		return response
 	})
@@ -93,7 +95,8 @@ func TestRequestsMatchTheLibrary(t *testing.T) {
 func TestTooManyTransactionsAreLeftToTheCaller(t *testing.T) {
 	for _, count := range []int{apitypes.MaxTransactionsPerRequest, apitypes.MaxTransactionsPerRequest + 1} {
 		data := EncodeRequest(&apitypes.SubmitRequest{Transactions: slices.Repeat([][]byte{{1}}, count)})
-		if isCompact := DecodeCompactRequest(data, new(apitypes.SubmitRequest)); isCompact != (count == apitypes.MaxTransactionsPerRequest) {
+		isCompact := DecodeCompactRequest(data, new(apitypes.SubmitRequest))
+		if isCompact != (count == apitypes.MaxTransactionsPerRequest) {
 			t.Errorf("the result for %d transactions is %v", count, isCompact)
 		}
 	}
@@ -118,7 +121,8 @@ func TestResponsesMatchTheLibrary(t *testing.T) {
 			})
 			expectedErr := decodeWithLibrary(data, &expected)
 			if (err == nil) != (expectedErr == nil) || (err == nil && !reflect.DeepEqual(actual, expected)) {
-				t.Fatalf("%q gives %+v with error %v, expected %+v with error %v", data, actual, err, expected, expectedErr)
+				t.Fatalf("%q gives %+v with error %v, expected %+v with error %v",
+					data, actual, err, expected, expectedErr)
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxBodyBytesPerPolicy bounds the bodies of all requests in progress under one policy, unless that has a larger limit.
+	// maxBodyBytesPerPolicy bounds the bodies of one policy's requests in progress, unless it has a larger limit.
 	maxBodyBytesPerPolicy = 64 << 20
 	// A body is exempt up to maxUnchargedBytes, which holds a few transfers.
 	maxUnchargedBytes = 2 << 10
@@ -29,7 +29,7 @@ const (
 
 var (
 	errBodyTooLarge = apitypes.NewProblem(apitypes.CodeTooLarge, "the request body exceeds the limit of %d bytes", apitypes.MaxRequestBytes)
-	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the bodies of the requests in progress exceed the node's limit")
+	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of request bodies")
 
 	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )

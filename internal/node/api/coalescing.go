@@ -60,7 +60,8 @@ func (r *pacedReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-// coalescingWriter writes the frames of an HTTP/2 connection, with writeTimeout for each write. It is safe for concurrent use.
+// coalescingWriter writes the frames of an HTTP/2 connection, with writeTimeout for each write.
+// It is safe for concurrent use.
 type coalescingWriter struct {
 	connection net.Conn
 

@@ -52,7 +52,8 @@ func TestCoalescedWritesKeepTheirOrderAndArriveInTime(t *testing.T) {
 				isDue = true
 			}
 			if synctest.Wait(); isDue && !bytes.Equal(connection.written, expected) {
-				t.Fatalf("after write %d, the %d sent bytes differ from the %d expected", index, len(connection.written), len(expected))
+				t.Fatalf("after write %d, the %d sent bytes differ from the %d expected",
+					index, len(connection.written), len(expected))
 			}
 		}
 		if connection.writeCount > writeCount/4 {

@@ -179,7 +179,8 @@ func (e *exchange) abort() {
 // expireRead fails the reads of the body.
 func (e *exchange) expireRead() {
 	e.runUnlessFinished(func() {
-		_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(time.Unix(1, 0)) // It fails only for a closed connection.
+		// It fails only for a closed connection.
+		_ = http.NewResponseController(e.ResponseWriter).SetReadDeadline(time.Unix(1, 0))
 	})
 }
 

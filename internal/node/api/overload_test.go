@@ -83,7 +83,8 @@ func TestOnlyRetriesWaitForSpareCapacity(t *testing.T) {
 	var isFull atomic.Bool
 	network, node := startNode(t, apitest.Options{HasCapacity: func(string) bool { return !isFull.Load() }})
 	submit := func(id string, headers ...string) int {
-		body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(0, 3, id, 1, 0)}}))
+		request := client.SubmitRequest{Transactions: [][]byte{network.SignTransfer(0, 3, id, 1, 0)}}
+		body := testnet.Must(json.Marshal(request))
 		return serveRequest(node, http.MethodPost, "/v1/transactions", string(body), headers...).Code
 	}
 	isFull.Store(true)
@@ -92,7 +93,8 @@ func TestOnlyRetriesWaitForSpareCapacity(t *testing.T) {
 	node.RefusesRetries.Store(true)
 	apitest.AssertEqual(t, "status of a new request", submit("new"), http.StatusOK)
 	apitest.AssertEqual(t, "status of the refused body", submit("refused"), http.StatusTooManyRequests)
-	apitest.AssertEqual(t, "status of another node's refusal", submit("moved", client.RetryHeader, "true"), http.StatusTooManyRequests)
+	apitest.AssertEqual(t, "status of another node's refusal",
+		submit("moved", client.RetryHeader, "true"), http.StatusTooManyRequests)
 	node.RefusesRetries.Store(false)
 	apitest.AssertEqual(t, "status with spare capacity", submit("refused"), http.StatusOK)
 	node.RefusesRetries.Store(true)

@@ -53,7 +53,8 @@ func newPlaintextConnection(socket *connection, config *tls.Config) *plaintextCo
 	if config != nil {
 		p.Conn = tls.Server(recordReader{socket}, config)
 	}
-	socket.plaintext, socket.reader, p.writer.connection = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced}, p.Conn
+	socket.plaintext, socket.reader = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced}
+	p.writer.connection = p.Conn
 	return p
 }
 

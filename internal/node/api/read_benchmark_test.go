@@ -44,7 +44,8 @@ func newReadFixture(b *testing.B, memberCount, accountCount, blockTransferCount 
 		for index := range blockTransferCount {
 			memberIndex, from := drawAccount()
 			_, to := drawAccount()
-			transfer, batch := types.Transfer{ID: uuid.NewString(), From: from, To: to, Amount: 1}, &batches[index/transfersPerBatch]
+			transfer := types.Transfer{ID: uuid.NewString(), From: from, To: to, Amount: 1}
+			batch := &batches[index/transfersPerBatch]
 			if *batch = append(*batch, network.SignTransfers(memberIndex, slot, transfer)...); memberIndex == 0 {
 				f.ids = append(f.ids, transfer.ID)
 			}
@@ -85,7 +86,8 @@ func (f *readFixture) listCases() (cases []readCase) {
 	for name, path := range map[string]string{
 		"status": "/v1/status", "metrics": "/metrics", "validators": "/v1/validators", "members": "/v1/members",
 		"registry": "/v1/registry", "blocks": "/v1/blocks", "member_balances": "/v1/members/" + member + "/balances",
-		"busiest_entries": "/v1/entries?account=" + member + "/0", "busiest_statement": "/v1/accounts/" + member + "/0/statement",
+		"busiest_entries":   "/v1/entries?account=" + member + "/0",
+		"busiest_statement": "/v1/accounts/" + member + "/0/statement",
 	} {
 		addGet(name, func() string { return path })
 	}

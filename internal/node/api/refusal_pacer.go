@@ -37,11 +37,16 @@ func newRefusalPacer(slot time.Duration) refusalPacer {
 			Burst: burst, FloorPerSecond: floorPerSecond, RecoveryPeriod: 2 * slot, MaxWaiters: maxDelayedRefusals,
 		})
 	}
-	return refusalPacer{newBudget(refusalBurst, minRefusalsPerSecond), newBudget(firstRefusalBurst, minFirstRefusalsPerSecond)}
+	return refusalPacer{
+		retries:       newBudget(refusalBurst, minRefusalsPerSecond),
+		firstAttempts: newBudget(firstRefusalBurst, minFirstRefusalsPerSecond),
+	}
 }
 
 // paceAnswer runs before the answer to a submission of sizeBytes is written.
-func (p refusalPacer) paceAnswer(ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error) {
+func (p refusalPacer) paceAnswer(
+	ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error,
+) {
 	cost, isOverloaded := 1+float64(sizeBytes)/bytesPerRefusal, apitypes.GetCode(err) == apitypes.CodeOverloaded
 	if attempt.recordAnswer(isOverloaded); isOverloaded {
 		ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)

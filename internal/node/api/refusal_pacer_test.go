@@ -13,7 +13,8 @@ func TestClientsThatRetryEachSecondGetFewRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const clientCount, durationSeconds = 1000, 60
 		pacer, start := newRefusalPacer(2*time.Second), time.Now()
-		if pacer.paceAnswer(t.Context(), submissionAttempt{isRetry: true}, 0, nil, errBodyBudget); time.Since(start) > 0 {
+		pacer.paceAnswer(t.Context(), submissionAttempt{isRetry: true}, 0, nil, errBodyBudget)
+		if time.Since(start) > 0 {
 			t.Fatalf("the first refusal took %v, expected no delay", time.Since(start))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), durationSeconds*time.Second)

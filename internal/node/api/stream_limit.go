@@ -74,19 +74,22 @@ func configureHTTP2(server *http.Server) error {
 	}
 	// The library would keep two timers for each waiting request. An exchange sets its own deadlines.
 	base := &http.Server{
-		HTTP2: server.HTTP2, ConnState: server.ConnState, ErrorLog: server.ErrorLog, MaxHeaderBytes: server.MaxHeaderBytes,
+		HTTP2: server.HTTP2, ConnState: server.ConnState,
+		ErrorLog: server.ErrorLog, MaxHeaderBytes: server.MaxHeaderBytes,
 	}
 	for protocol := range server.TLSNextProto {
 		server.TLSNextProto[protocol] = func(_ *http.Server, _ *tls.Conn, handler http.Handler) {
 			ctx := handler.(interface{ BaseContext() context.Context }).BaseContext()
 			accepted, own := getConnection(ctx), *template
 			own.NewWriteScheduler = func() http2.WriteScheduler {
-				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: &accepted.listener.streams}
+				counts := &accepted.listener.streams
+				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts}
 			}
 			accepted.plaintext.isHTTP2.Store(true)
 			accepted.chargeMemory(http2ConnectionBytes)
 			_ = accepted.SetDeadline(time.Time{}) // It fails only for a closed connection.
-			own.ServeConn(accepted.plaintext, &http2.ServeConnOpts{Context: ctx, BaseConfig: base, Handler: handler, SawClientPreface: true})
+			options := &http2.ServeConnOpts{Context: ctx, BaseConfig: base, Handler: handler, SawClientPreface: true}
+			own.ServeConn(accepted.plaintext, options)
 		}
 	}
 	return nil

@@ -157,7 +157,8 @@ func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitype
 		if transaction.hasKnownID || at.BlockTime.After(transaction.raw.Expiry) {
 			continue
 		}
-		if transaction.problem = in.checkTransaction(&transaction.raw.RawTransaction, at, now); transaction.problem == nil {
+		transaction.problem = in.checkTransaction(&transaction.raw.RawTransaction, at, now)
+		if transaction.problem == nil {
 			selected, raws = append(selected, transaction), append(raws, transaction.raw)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var errNoSpareCapacity = apitypes.NewProblem(apitypes.CodeOverloaded, "new requests leave no capacity for this retry yet")
+var errNoSpareCapacity = apitypes.NewProblem(apitypes.CodeOverloaded, "new requests leave no capacity for this retry")
 
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
@@ -23,7 +23,8 @@ func (in *Ingress) GetCapacityFactor() int { return max(in.config.CapacityFactor
 
 // IsFull reports whether any queue admits only the members below their share.
 func (in *Ingress) IsFull() bool {
-	return in.pending.weight.Load() >= int64(in.pending.maxSharedWeight) || in.queue.isFull() || in.countExcessBytes() >= 0
+	isTableFull := in.pending.weight.Load() >= int64(in.pending.maxSharedWeight)
+	return isTableFull || in.queue.isFull() || in.countExcessBytes() >= 0
 }
 
 // countExcessBytes returns by how much the queued submissions exceed what the quota has left.

@@ -344,7 +344,9 @@ func TestFirstBlockAfterAHaltLongerThanUnbondingRestoresAdmission(t *testing.T) 
 // firstPrunedHistory reports the outcome of the first searched ID as pruned.
 type firstPrunedHistory struct{ ingress.History }
 
-func (h firstPrunedHistory) FindOutcomes(ctx context.Context, ids []types.IDDigest) ([]history.Position, history.Coverage, error) {
+func (h firstPrunedHistory) FindOutcomes(
+	ctx context.Context, ids []types.IDDigest,
+) ([]history.Position, history.Coverage, error) {
 	positions, coverage, err := h.History.FindOutcomes(ctx, ids)
 	if len(positions) > 0 {
 		positions[0], coverage.PrunedHeight = history.NewPrunedPosition(1), 1
@@ -353,10 +355,12 @@ func (h firstPrunedHistory) FindOutcomes(ctx context.Context, ids []types.IDDige
 }
 
 func TestProofOmitsTheOutcomesOfARefusedTransaction(t *testing.T) {
-	f := newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History { return firstPrunedHistory{complete} }})
+	wrapHistory := func(complete ingress.History) ingress.History { return firstPrunedHistory{complete} }
+	f := newFixture(t, apitest.Options{WrapHistory: wrapHistory})
 	transfers := apitest.NewTransfers("old", 4)
 	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers[0]))
 	f.FinalizeBlock(f.SignWithLifetime(time.Minute, transfers[1:]...))
-	results, _ := f.node.Client.Submit(t.Context(), f.SignWithLifetime(time.Minute, transfers[:2]...), f.SignWithLifetime(time.Minute, transfers[3]))
+	results, _ := f.node.Client.Submit(t.Context(),
+		f.SignWithLifetime(time.Minute, transfers[:2]...), f.SignWithLifetime(time.Minute, transfers[3]))
 	apitest.AssertEqual(t, "status of the other transaction", results[1].Outcomes[0].Status, types.StatusSettled)
 }

@@ -92,7 +92,9 @@ type pendingTable struct {
 }
 
 func newPendingTable(at apitypes.AtBlock, capacityFactor int) *pendingTable {
-	return &pendingTable{at: at, maxWeight: capacityFactor * baseMaxWeight, maxSharedWeight: capacityFactor * baseMaxSharedWeight}
+	return &pendingTable{
+		at: at, maxWeight: capacityFactor * baseMaxWeight, maxSharedWeight: capacityFactor * baseMaxSharedWeight,
+	}
 }
 
 // applyBlock resolves the IDs that the block contains or expires, and returns the waiters to wake.
@@ -216,7 +218,8 @@ func (t *pendingTable) collectOutcomes(s *submission, waiters *waiterQueue, dead
 			isWaiting = true
 		}
 	}
-	if !isWaiting || s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks || !time.Now().Before(deadline) {
+	needsCheck := s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks
+	if !isWaiting || needsCheck || !time.Now().Before(deadline) {
 		return nil
 	}
 	return waiters.addWaiter(deadline)
@@ -224,7 +227,8 @@ func (t *pendingTable) collectOutcomes(s *submission, waiters *waiterQueue, dead
 
 // waitForOutcomes collects statuses until collectOutcomes returns nil or ctx ends.
 func (t *pendingTable) waitForOutcomes(ctx context.Context, s *submission, deadline time.Time) {
-	for woken := t.collectOutcomes(s, &t.waiters, deadline); woken != nil; woken = t.collectOutcomes(s, &t.earlierWaiters, deadline) {
+	woken := t.collectOutcomes(s, &t.waiters, deadline)
+	for ; woken != nil; woken = t.collectOutcomes(s, &t.earlierWaiters, deadline) {
 		select {
 		case <-woken:
 		case <-ctx.Done():
@@ -280,7 +284,8 @@ func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactio
 	for _, transaction := range submissions.listOpen() {
 		digest, member := transaction.items[0].digest, transaction.raw.Member
 		hasQuota := ledger.CountsAsOperation(&transaction.raw.RawTransaction) || quota.HasCapacity(member)
-		if hasCapacity := hasQuota && t.hasCapacity(transaction.raw.MemberName); !hasCapacity && t.ids.Get(digest) == nil {
+		hasCapacity := hasQuota && t.hasCapacity(transaction.raw.MemberName)
+		if !hasCapacity && t.ids.Get(digest) == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -40,7 +40,8 @@ func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 		startWaiting := func() (*pendingID, chan struct{}) {
 			entry, finished := new(pendingID), make(chan struct{}, 1)
 			go func() {
-				table.waitForOutcomes(t.Context(), &submission{items: []item{{transaction: new(transaction), pending: entry}}}, time.Now().Add(time.Minute))
+				s := &submission{items: []item{{transaction: new(transaction), pending: entry}}}
+				table.waitForOutcomes(t.Context(), s, time.Now().Add(time.Minute))
 				finished <- struct{}{}
 			}()
 			synctest.Wait()
@@ -64,7 +65,8 @@ func TestWaitersWakeSoonAfterTheirOwnDeadlines(t *testing.T) {
 		table := newPendingTable(client.AtBlock{}, 1)
 		var group sync.WaitGroup
 		for index := range 1000 {
-			deadline := time.Now().Add([]time.Duration{time.Second, time.Second, 20 * time.Millisecond, time.Minute}[index%4])
+			timeouts := []time.Duration{time.Second, time.Second, 20 * time.Millisecond, time.Minute}
+			deadline := time.Now().Add(timeouts[index%len(timeouts)])
 			group.Go(func() {
 				s := &submission{items: []item{{transaction: new(transaction), pending: new(pendingID)}}}
 				table.waitForOutcomes(t.Context(), s, deadline)

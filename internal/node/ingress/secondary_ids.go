@@ -12,7 +12,8 @@ import (
 func (s *submission) addItems(transaction *transaction) {
 	firstIndex := len(s.items)
 	for index, raw := range transaction.raw.Items() {
-		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: transaction.raw.IDs[index]}
+		digest := transaction.raw.IDs[index]
+		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: digest}
 		if raw.Kind == types.ItemSecondaryID {
 			transfer := &s.items[len(s.items)-1]
 			transfer.secondaryIDs = append(transfer.secondaryIDs, added)

@@ -35,7 +35,8 @@ func (q *waiterQueue) addWaiter(deadline time.Time) <-chan struct{} {
 	defer q.mutex.Unlock()
 	if count := len(q.cohorts); count > 0 {
 		last := q.cohorts[count-1]
-		if delay := last.wakeTime.Sub(deadline); last.waiterCount < waitersPerCohort && 0 <= delay && delay <= maxDeadlineDelay*2 {
+		delay := last.wakeTime.Sub(deadline)
+		if last.waiterCount < waitersPerCohort && 0 <= delay && delay <= maxDeadlineDelay*2 {
 			last.waiterCount++
 			return last.woken
 		}

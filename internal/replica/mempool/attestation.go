@@ -50,7 +50,8 @@ func (p *Pool) buildBundles(entries []*entry) (bundles []*bundle) {
 	for _, next := range entries {
 		key, sizeBytes, itemCount := getKey(next), len(next.transaction.Bytes), next.transaction.ItemCount
 		last := open[key]
-		isFull := last == nil || last.sizeBytes+sizeBytes > maxBytes || last.itemCount+itemCount > keeper.MaxIDsPerRequest
+		isFull := last == nil || last.sizeBytes+sizeBytes > maxBytes ||
+			last.itemCount+itemCount > keeper.MaxIDsPerRequest
 		if isFull || next.isolation == isolationTransaction {
 			last = &bundle{bundleKey: key, changedAt: p.ctx.Elapsed()}
 			if bundles = append(bundles, last); next.isolation != isolationTransaction {

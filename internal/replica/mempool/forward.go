@@ -120,7 +120,8 @@ func (p *Pool) hasFewUnchecked() bool { return p.uncheckedBytes < p.tuning.Bundl
 // Each turn searches all pending batches for copies, so the number of turns per block is bounded.
 func (p *Pool) hasManyUnchecked() bool {
 	const maxTurnsPerBlock = 64
-	return p.turn.Schedule != nil && p.uncheckedBytes >= max(p.tuning.MaxForwardedBytes/2, p.ctx.LastBlockBytes/maxTurnsPerBlock)
+	minBytes := max(p.tuning.MaxForwardedBytes/2, p.ctx.LastBlockBytes/maxTurnsPerBlock)
+	return p.turn.Schedule != nil && p.uncheckedBytes >= minBytes
 }
 
 // getCollectionDelay gives a few transactions half of the time that remains until the last message of

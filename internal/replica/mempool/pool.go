@@ -104,7 +104,8 @@ func (p *Pool) AddPrepared(transactions []*Transaction, checkedHeight uint64) []
 	}
 	isScheduled, hadFew := len(p.unchecked) > 0, p.hasFewUnchecked()
 	refusals, now, blockTime := make([]error, len(transactions)), p.ctx.Elapsed(), p.ctx.Genesis.SlotEnd(p.tip.Slot)
-	p.entriesByID.first.Prefetch(len(transactions), func(index int) types.IDDigest { return transactions[index].IDs[0] })
+	getFirstID := func(index int) types.IDDigest { return transactions[index].IDs[0] }
+	p.entriesByID.first.Prefetch(len(transactions), getFirstID)
 	limitBytes := p.Quota.getLimitBytes()
 	for index, transaction := range transactions {
 		if transaction.Expiry.Before(blockTime) {
@@ -133,7 +134,8 @@ func (p *Pool) addEntry(added *entry, limitBytes int) error {
 			return ErrFull
 		}
 	}
-	if p.isWaitingForKeeper(transaction.MemberName) && p.keepers.Chain.Registry().NeedsKeeper(&transaction.RawTransaction) {
+	if p.isWaitingForKeeper(transaction.MemberName) &&
+		p.keepers.Chain.Registry().NeedsKeeper(&transaction.RawTransaction) {
 		return ErrNoKeeper
 	}
 	if !p.reserveBytes(transaction, limitBytes) {
@@ -189,7 +191,8 @@ func (p *Pool) countWaitingBytes(delay time.Duration) (sizeBytes int) {
 		if pending.addedAt > deadline {
 			break
 		}
-		if !pending.isRefused && !pending.lacksKeeper && !ledger.CountsAsOperation(&pending.transaction.RawTransaction) {
+		isOperation := ledger.CountsAsOperation(&pending.transaction.RawTransaction)
+		if !pending.isRefused && !pending.lacksKeeper && !isOperation {
 			sizeBytes += len(pending.transaction.Bytes)
 		}
 	}
@@ -204,7 +207,8 @@ func (p *Pool) removeFinal(resolvedIDs []types.IDDigest, hasGap bool) {
 	for index := range p.entriesByID.first.FindAll(resolvedIDs) {
 		resolved = p.entriesByID.appendEntries(resolved[:0], resolvedIDs[index])
 		for _, pending := range resolved {
-			if pending.unresolvedCount--; pending.unresolvedCount > 0 && pending.transaction.Expiry.After(retentionEnd) {
+			pending.unresolvedCount--
+			if pending.unresolvedCount > 0 && pending.transaction.Expiry.After(retentionEnd) {
 				pending.exceedsIDRetention = true
 			}
 		}

@@ -10,7 +10,8 @@ import (
 // example because their key is revoked. They stay in the pool, since a later block can add the key again.
 func (p *Pool) removeRefusedEntries(lost *bundle, registry *ledger.Registry) {
 	lost.entries = slices.DeleteFunc(lost.entries, func(pending *entry) bool {
-		if pending.isRefused = pending.isUnresolved() && !registry.AcceptsEnvelope(&pending.transaction.RawTransaction); pending.isRefused {
+		pending.isRefused = pending.isUnresolved() && !registry.AcceptsEnvelope(&pending.transaction.RawTransaction)
+		if pending.isRefused {
 			p.refused = append(p.refused, pending)
 		}
 		return pending.isRefused

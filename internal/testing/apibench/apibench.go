@@ -53,7 +53,7 @@ func (c *Config) Validate() error {
 		return errors.New("the rate, the client count and the transfer counts must be positive, and the duration at least 1s")
 	}
 	if min(c.FloodRate, c.SubscriberCount, c.ReaderCount, c.MaxConnectionCount) < 0 || c.Warmup < 0 {
-		return errors.New("the flood rate, the subscriber, reader and connection counts and the warm-up must not be negative")
+		return errors.New("the flood rate, the warm-up and the counts must not be negative")
 	}
 	if c.FloodTransfersPerTransaction > floodTransfersPerRequest {
 		return fmt.Errorf("a flood transaction has %d transfers, the limit is %d", c.FloodTransfersPerTransaction, floodTransfersPerRequest)

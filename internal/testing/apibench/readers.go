@@ -73,7 +73,8 @@ func countTransfers(events io.Reader) (count int) {
 	scanner := bufio.NewScanner(events)
 	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
 	for scanner.Scan() {
-		if line := scanner.Bytes(); bytes.Contains(line, []byte(`"kind":"transfer"`)) && !bytes.Contains(line, []byte(`"flood-`)) {
+		line := scanner.Bytes()
+		if bytes.Contains(line, []byte(`"kind":"transfer"`)) && !bytes.Contains(line, []byte(`"flood-`)) {
 			count++
 		}
 	}

@@ -66,7 +66,8 @@ func (s *sender) sendAll(ctx context.Context) {
 		for index := range transfers {
 			transferCount++
 			from, to := s.accounts[zipf.Uint64()], s.accounts[zipf.Uint64()]
-			transfers[index] = types.Transfer{ID: uuid.NewString(), From: from, To: to, Amount: 1 + random.Uint64N(maxAmount)}
+			amount := 1 + random.Uint64N(maxAmount)
+			transfers[index] = types.Transfer{ID: uuid.NewString(), From: from, To: to, Amount: amount}
 		}
 		if index := transferCount / s.TransfersPerRequest % len(s.clients); s.UsesStream {
 			requests.Go(func() { s.streamTransfer(streams[index], scheduled, transfers) })

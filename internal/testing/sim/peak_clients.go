@@ -62,7 +62,8 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 	h, cost := cmp.Or(tracked.ownHost, drawElement(r.random, r.clientHosts...)), refusalCost
 	raw, isRetry := &submitted.transaction, backoff > minClientBackoff
 	switch tracked.latency = r.getFaultTime() - tracked.submittedAt; {
-	case (!isRetry || h.Replica().Pool.Quota.AdmitRetry(string(raw.Member), len(raw.Bytes))) && h.addTransaction(submitted):
+	case (!isRetry || h.Replica().Pool.Quota.AdmitRetry(string(raw.Member), len(raw.Bytes))) &&
+		h.addTransaction(submitted):
 		r.pending[h.index][submitted.id], cost = tracked, admissionCost
 		r.samplesByID[submitted.id], tracked.stages.transaction = tracked, submitted.transaction.Bytes
 		r.Schedule(clientWait, func() {

@@ -166,7 +166,9 @@ func (n *Node) SubmitEvidence(_ context.Context, _ string, votes []types.Aggrega
 }
 
 // AddTransactions implements ingress.Node.
-func (n *Node) AddTransactions(_ context.Context, transactions []*mempool.Transaction, checkedHeight uint64) ([]error, error) {
+func (n *Node) AddTransactions(
+	_ context.Context, transactions []*mempool.Transaction, checkedHeight uint64,
+) ([]error, error) {
 	var verdict error
 	if n.options.BeforeAdd != nil {
 		verdict = n.options.BeforeAdd()

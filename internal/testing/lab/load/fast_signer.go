@@ -72,7 +72,8 @@ func (s *fastSigner) signTransaction(transaction *types.Transaction) ([]byte, er
 		source.encodeNextPoints()
 	}
 	body, point := encoded[:len(encoded)-len(types.Signature{})], source.encodings[source.usedCount][:]
-	source.message = append(append(append(append(source.message[:0], point...), s.publicKey[:]...), s.prefix...), body...)
+	source.message = append(append(source.message[:0], point...), s.publicKey[:]...)
+	source.message = append(append(source.message, s.prefix...), body...)
 	var response edwards25519.Scalar
 	response.Multiply(hashToScalar(&response, source.message), s.secret).Add(&response, &source.scalar)
 	source.scalar.Add(&source.scalar, &source.scalarStep)

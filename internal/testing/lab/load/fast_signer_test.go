@@ -10,7 +10,8 @@ import (
 
 func newTestTransaction() *types.Transaction {
 	transfer := types.Transfer{
-		ID: "0b0e6c1e-7a53-4c7f-9d0a-3f6f2f0c8b11", From: types.Account{Member: "member1"}, To: types.Account{Member: "member2"}, Amount: 1,
+		ID:   "0b0e6c1e-7a53-4c7f-9d0a-3f6f2f0c8b11",
+		From: types.Account{Member: "member1"}, To: types.Account{Member: "member2"}, Amount: 1,
 	}
 	return &types.Transaction{Member: "member1", Expiry: time.Unix(100, 0), Transfers: []types.Transfer{transfer}}
 }
@@ -24,7 +25,8 @@ func TestFastSignaturesAreDistinctAndValidForTheStandardLibrary(t *testing.T) {
 			t.Fatal(err)
 		}
 		body, signature := encoded[:len(encoded)-ed25519.SignatureSize], encoded[len(encoded)-ed25519.SignatureSize:]
-		if !ed25519.Verify(key.Public().(ed25519.PublicKey), append(types.BuildSigningPrefix(genesisHash), body...), signature) {
+		message := append(types.BuildSigningPrefix(genesisHash), body...)
+		if !ed25519.Verify(key.Public().(ed25519.PublicKey), message, signature) {
 			t.Fatalf("signature %d is invalid", index)
 		}
 		if points[[32]byte(signature)] = true; len(points) != index+1 {

@@ -73,7 +73,8 @@ func requireRoundTrip[T any](t *testing.T, stream Stream[T], expected ...T) {
 		t.Errorf("%s are %+v with error %v, expected %+v", stream, actual, err, expected)
 	}
 	var lines strings.Builder
-	if err := PrintStream(&lines, directory, string(stream)); err != nil || strings.Count(lines.String(), "\n") != len(expected) {
+	err = PrintStream(&lines, directory, string(stream))
+	if err != nil || strings.Count(lines.String(), "\n") != len(expected) {
 		t.Errorf("%s print as %q with error %v, expected %d lines", stream, lines.String(), err, len(expected))
 	}
 	if err := os.Truncate(filepath.Join(directory, stream.getFileName()), 40); err != nil {
@@ -88,9 +89,11 @@ func TestBinaryStreamsKeepEveryField(t *testing.T) {
 	const id = "0b0e6c1e-7a53-4c7f-9d0a-3f6f2f0c8b11"
 	transfers := []Transfer{{
 		ID: id, From: types.Account{Member: "a", Number: math.MaxUint32}, To: types.Account{Member: "b", Number: 128},
-		Amount: math.MaxUint64, Memo: strings.Repeat("m", 300), Details: "\x00\xff", SecondaryIDs: types.SecondaryIDs{"x", id},
+		Amount: math.MaxUint64, Memo: strings.Repeat("m", 300), Details: "\x00\xff",
+		SecondaryIDs: types.SecondaryIDs{"x", id},
 	}}
-	for _, other := range []string{"", strings.ToUpper(id), strings.ReplaceAll(id, "-", "0"), id[:31], id[:32], "g" + id[1:]} {
+	otherIDs := []string{"", strings.ToUpper(id), strings.ReplaceAll(id, "-", "0"), id[:31], id[:32], "g" + id[1:]}
+	for _, other := range otherIDs {
 		transfers = append(transfers, Transfer{ID: other})
 	}
 	requireRoundTrip(t, Transactions, Transaction{1 << 40, KindExpired, -1, true, transfers}, Transaction{})
