@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -363,4 +364,46 @@ func TestProofOmitsTheOutcomesOfARefusedTransaction(t *testing.T) {
 	results, _ := f.node.Client.Submit(t.Context(),
 		f.SignWithLifetime(time.Minute, transfers[:2]...), f.SignWithLifetime(time.Minute, transfers[3]))
 	apitest.AssertEqual(t, "status of the other transaction", results[1].Outcomes[0].Status, types.StatusSettled)
+}
+
+// lateArchiveHistory has its old IDs in the archive, and calls beforeSearch before each search there.
+type lateArchiveHistory struct {
+	incompleteHistory
+	beforeSearch func(ids []types.IDDigest)
+}
+
+func (h lateArchiveHistory) FindOutcomes(
+	ctx context.Context, ids []types.IDDigest,
+) ([]history.Position, history.Coverage, error) {
+	positions, coverage, err := h.incompleteHistory.FindOutcomes(ctx, ids)
+	coverage.IsRestArchived = true
+	return positions, coverage, err
+}
+
+func (h lateArchiveHistory) FindOutcomesWithArchive(
+	ctx context.Context, ids []types.IDDigest,
+) ([]history.Position, history.Coverage, error) {
+	h.beforeSearch(ids)
+	return h.FindOutcomes(ctx, ids)
+}
+
+func TestLookupHasNoReceiptAboveItsHeight(t *testing.T) {
+	var f *fixture
+	finalizeOnce := sync.OnceFunc(func() { f.FinalizeBlock(f.signTransfer("a", 1)) })
+	f = newFixture(t, apitest.Options{WrapHistory: func(complete ingress.History) ingress.History {
+		return lateArchiveHistory{incompleteHistory{complete}, func(ids []types.IDDigest) {
+			if slices.Contains(ids, types.NewIDDigest(payer, "a")) {
+				finalizeOnce()
+			}
+		}}
+	}})
+	f.exceedIDRetention()
+	query := &client.LookupRequest{Member: payer, IDs: []string{"a"}}
+	for _, expected := range []types.Status{types.StatusUnknown, types.StatusSettled} {
+		lookup := testnet.Must(f.node.Ingress.Lookup(t.Context(), query))[0]
+		if lookup.Status != expected || lookup.GetAnswerHeight() > lookup.Height {
+			t.Fatalf("the status at height %d is %s, and rests on height %d; expected %s",
+				lookup.Height, lookup.Status, lookup.GetAnswerHeight(), expected)
+		}
+	}
 }

@@ -94,6 +94,9 @@ func (in *Ingress) searchHistory(ctx context.Context, ids searchedIDs) (result s
 	for _, id := range remote {
 		if positions[id.index] = id.position; id.isUnknown {
 			result.unknownIndexes, positions[id.index] = append(result.unknownIndexes, id.index), history.Position{}
+		} else if id.position.Height > coverage.Height {
+			// The remote search came later, and has found a first use after the block at which the result holds.
+			positions[id.index] = history.Position{}
 		} else if id.receipt != nil {
 			result.peerReceipts[id.index], positions[id.index] = id.receipt, history.Position{}
 		}
