@@ -11,12 +11,13 @@ import (
 const (
 	maxRecentBlocks  = 8
 	maxPendingBlocks = 4096
+	// One full block exceeds limits.pendingBytes. The next must not evict it while it is being indexed.
+	minPendingBlocks = 2
 	// resultBytesPerItem covers the outcome, the ID digest and the Merkle nodes.
 	resultBytesPerItem = 1 + 16 + 64
 )
 
-// blockQueue is a bounded FIFO queue that evicts its oldest blocks, but always
-// keeps the newest.
+// blockQueue is a bounded FIFO queue that evicts its oldest blocks, but always keeps the newest minBlocks.
 type blockQueue struct {
 	blocks    []*ledger.Finalized
 	sizeBytes int
@@ -26,9 +27,9 @@ func estimateBytes(finalized *ledger.Finalized) int {
 	return len(finalized.Block.Results.Outcomes)*resultBytesPerItem + finalized.Block.CountBatchBytes()
 }
 
-func (q *blockQueue) push(finalized *ledger.Finalized, maxBlocks, maxBytes int) {
+func (q *blockQueue) push(finalized *ledger.Finalized, minBlocks, maxBlocks, maxBytes int) {
 	q.blocks, q.sizeBytes = append(q.blocks, finalized), q.sizeBytes+estimateBytes(finalized)
-	for len(q.blocks) > 1 && (len(q.blocks) > maxBlocks || q.sizeBytes > maxBytes) {
+	for len(q.blocks) > minBlocks && (len(q.blocks) > maxBlocks || q.sizeBytes > maxBytes) {
 		q.pop()
 	}
 }
@@ -56,7 +57,7 @@ func (p *publishedBlocks) advance(indexed *ledger.Finalized) *ledger.Finalized {
 	defer p.mutex.Unlock()
 	if len(p.pending.blocks) > 0 && p.pending.blocks[0] == indexed {
 		p.pending.pop()
-		p.recent.push(indexed, maxRecentBlocks, p.limits.recentBytes)
+		p.recent.push(indexed, 1, maxRecentBlocks, p.limits.recentBytes)
 	}
 	if len(p.pending.blocks) == 0 {
 		return nil
@@ -81,7 +82,7 @@ func (x *indexer) Publish(finalized *ledger.Finalized) {
 	p := &x.published
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.pending.push(finalized, maxPendingBlocks, p.limits.pendingBytes)
+	p.pending.push(finalized, minPendingBlocks, maxPendingBlocks, p.limits.pendingBytes)
 	p.height = max(p.height, finalized.Block.Header.Height)
 	if p.heightChanged != nil {
 		close(p.heightChanged)
