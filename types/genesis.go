@@ -123,6 +123,8 @@ type GenesisValidator struct {
 	Incarnation IncarnationID `json:"incarnation,omitzero"`
 }
 
+const defaultBlockItems = 1_050_000
+
 // NewGenesis returns the default parameters. The caller adds the cooperative's
 // key, members and validators.
 func NewGenesis(start time.Time) *Genesis {
@@ -135,8 +137,8 @@ func NewGenesis(start time.Time) *Genesis {
 		VoteScheme:           VoteScheme,
 		UnbondingBlocks:      7200,
 		MaxBlockBytes:        200 << 20,
-		MaxBlockSignatures:   1_050_000,
-		MaxBlockTransfers:    1_050_000,
+		MaxBlockSignatures:   defaultBlockItems,
+		MaxBlockTransfers:    defaultBlockItems,
 		MaxOpenedAccounts:    100_000,
 		MinDeposit:           100_00,
 		MaxDeposit:           100_000_000_00,
@@ -146,6 +148,19 @@ func NewGenesis(start time.Time) *Genesis {
 		TreasuryBalance:      1_000_000_000_00,
 		Members:              []GenesisMember{},
 	}
+}
+
+// LimitBlocksByAccounts lowers the limits on a block's items so that the accounts and the IDs of full
+// blocks fit 8 GiB together. journal/cores.md has the measurements.
+func (g *Genesis) LimitBlocksByAccounts() {
+	const freeAccountCount, accountsPerStep, itemsPerStep = 10_000_000, 10_000_000, 30_000
+	var accountCount uint64
+	for index := range g.Members {
+		accountCount += uint64(g.Members[index].AccountCount)
+	}
+	stepCount := (min(max(accountCount, freeAccountCount), MaxGenesisAccounts) - freeAccountCount) / accountsPerStep
+	maxItems := uint32(defaultBlockItems - stepCount*itemsPerStep)
+	g.MaxBlockSignatures, g.MaxBlockTransfers = min(g.MaxBlockSignatures, maxItems), min(g.MaxBlockTransfers, maxItems)
 }
 
 // ParseGenesis decodes and validates a genesis file. Unknown fields and missing

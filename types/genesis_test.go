@@ -89,3 +89,16 @@ func FuzzParseGenesis(f *testing.F) {
 		}
 	})
 }
+
+func TestBlockLimitsFallWithTheAccounts(t *testing.T) {
+	for accountCount, expected := range map[uint32]uint32{
+		1: 1_050_000, 19_999_999: 1_050_000, 100_000_000: 780_000, 2 * types.MaxGenesisAccounts: 300_000,
+	} {
+		g := types.NewGenesis(time.Unix(0, 0))
+		g.Members = []types.GenesisMember{{AccountCount: accountCount / 2}, {AccountCount: accountCount - accountCount/2}}
+		if g.LimitBlocksByAccounts(); g.MaxBlockTransfers != expected || g.MaxBlockSignatures != expected {
+			t.Errorf("%d accounts give limits of %d and %d, expected %d",
+				accountCount, g.MaxBlockTransfers, g.MaxBlockSignatures, expected)
+		}
+	}
+}

@@ -20,6 +20,7 @@ func BuildGenesis(parameters types.Genesis, entries []*Entry) (*types.Genesis, e
 			return nil, err
 		}
 	}
+	genesis.LimitBlocksByAccounts()
 	if err := genesis.Validate(); err != nil {
 		return nil, err
 	}

@@ -120,6 +120,7 @@ func (b *builder) initializeGenesis() error {
 	for _, index := range b.Spec.Pairs {
 		b.Nodes = append(b.Nodes, Node{Index: index})
 	}
+	g.LimitBlocksByAccounts()
 	b.Genesis = g
 	return nil
 }
