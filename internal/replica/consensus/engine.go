@@ -4,6 +4,8 @@
 package consensus
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/assert"
@@ -86,7 +88,8 @@ type core struct {
 	signerState signer.State
 	// trigger runs Engine.advance. Event handlers change state and ask for it, so that
 	// no step depends on the order of events, or runs inside another.
-	trigger *loop.Trigger
+	trigger      *loop.Trigger
+	sentStatuses map[types.NodeID]sentStatus
 }
 
 func (c *core) newVerifier() verified.Verifier {
@@ -113,10 +116,30 @@ func (c *core) blockSender(node types.NodeID, err error) {
 	}
 }
 
+// sentStatus describes the last status that a validator has got while it answered probes late.
+type sentStatus struct {
+	peer   wire.Peer
+	view   types.View
+	round  uint64
+	sentAt time.Duration
+}
+
+// sendStatus omits a copy of one that may still wait on the path to peer, so that copies cannot keep a link full.
 func (c *core) sendStatus(peer wire.Peer) {
-	if peer != c.Peers.SelfPeer() {
-		c.Peers.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
+	if peer == c.Peers.SelfPeer() {
+		return
 	}
+	last, now := c.sentStatuses[peer.Node], c.ctx.Elapsed()
+	next := sentStatus{peer: peer, view: c.status.GetView(), round: c.status.GetHighestRound(), sentAt: last.sentAt}
+	if c.Peers.IsAnsweringLate(peer.Node) {
+		isRecent := now < last.sentAt+c.ctx.Tuning().Views.StallDuration
+		if next == last && isRecent && !c.Peers.HasAnsweredSince(peer.Node, last.sentAt) {
+			return
+		}
+		next.sentAt = now
+		c.sentStatuses[peer.Node] = next
+	}
+	c.Peers.Send(peer, wire.KindStatus, codec.Encode(c.status.Content()))
 }
 
 // Engine is one validator's or observer's consensus.
@@ -143,6 +166,7 @@ type Engine struct {
 // pipeline's events to the Handle methods.
 func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*Engine, error) {
 	shared := &core{Dependencies: dependencies, ctx: ctx, status: verified.NewStatus(dependencies.Chain.Finality())}
+	shared.sentStatuses = map[types.NodeID]sentStatus{}
 	shared.tip, shared.signerState = shared.Chain.Registry(), shared.Signer.GetState()
 	shared.turn.Schedule = schedule.New(ctx.DrawSeed, shared.Chain.Registry())
 	e := &Engine{

@@ -73,3 +73,15 @@ func (t *Table) handleProbeAnswer(sender *instance, answer *presence) {
 		t.refuseChallengers(sender, sender.confirmedAt)
 	}
 }
+
+// HasAnsweredSince reports whether node has answered a probe from since or later, and so has
+// received the consensus messages that preceded it.
+func (t *Table) HasAnsweredSince(node types.NodeID, since time.Duration) bool {
+	return t.IsSelf(node) || t.hasAnswered(node, since)
+}
+
+// IsAnsweringLate reports whether the last answer of node has taken over a slot, or the next one does.
+func (t *Table) IsAnsweringLate(node types.NodeID) bool {
+	preferred := t.findPreferred(node)
+	return preferred != nil && max(preferred.answerDelay, t.GetSilence(node)) > t.ctx.Slot
+}

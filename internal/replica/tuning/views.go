@@ -50,6 +50,8 @@ type Views struct {
 	// TimeoutSpacing times the number of validators passes before a recipient gets a timeout again.
 	// That bounds the rate of the repeats that delay it while it collects the others.
 	TimeoutSpacing time.Duration
+	// After UnpacedTimeoutCount sends, a recipient must also have answered a probe, or StallDuration have passed.
+	UnpacedTimeoutCount int
 
 	// A probe round asks all validators, ProbeRoundDelay after a timeout that has not ended the
 	// view: ProbeBatchSize per ProbeBatchInterval, and again after ProbeRoundInterval. Once too many are down
@@ -106,6 +108,7 @@ func newViews(slot time.Duration) Views {
 		MinTimeoutRepeatDelay: slot / 16,
 		MaxTimeoutRepeatDelay: slot / 4,
 		TimeoutSpacing:        slot / 640,
+		UnpacedTimeoutCount:   3,
 
 		ProbeRoundDelay:        slot * 2 / 5,
 		ProbeRoundInterval:     16 * slot,

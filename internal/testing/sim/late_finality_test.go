@@ -63,14 +63,30 @@ func TestLateLeaderCostsAtMostTwoConsecutiveViews(t *testing.T) {
 	s.requireFinalityWithin(3 * Slot)
 }
 
-// Without current state, the validators cannot tell a peer that hides its height from one that has later blocks (rule 12).
+// The faulty validator states no height to the rebooted ones, which still have their incarnations.
 func TestUnstatedHeightDoesNotDelayARebootedNetwork(t *testing.T) {
-	knownissue.ExpectFailure(t, "Finality can take over one epoch after an outage.", "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Byzantine: types.NewBitmap(0)})
-		s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind == wire.KindPresence })
+	s := startScript(t, Config{Byzantine: types.NewBitmap(0), PersistentKeys: types.NewBitmap(0, 1, 2, 3)})
+	s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind == wire.KindPresence })
+	for range 8 {
 		rebootHosts(s.Hosts)
 		s.requireFinalityWithin(finalityTarget)
-	})
+	}
+}
+
+// The outage has raised the limits to their maximum. Then a leader fails silently in the middle of its view.
+func TestLeaderThatFailsAfterAnOutageIsReplacedInTime(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(7)})
+	for range 8 {
+		undo := s.DropKinds(wire.KindShares)
+		s.RunFor(60 * Slot)
+		view := s.Hosts[0].View() + 1
+		s.WaitForView(view, s.Hosts...)
+		heal := s.Isolate(s.FindLeader(view))
+		undo()
+		s.requireFinalityWithin(2 * Slot)
+		heal()
+		s.WaitForBlocks(2, s.Hosts...)
+	}
 }
 
 // The steps of a view exceed the unscaled limit, although probes show no congestion. The faulty validator

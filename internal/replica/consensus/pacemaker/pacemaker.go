@@ -29,6 +29,7 @@ type Detector interface {
 	RecordSuccess(node types.NodeID, duty peers.Duty)
 	ListValidators(worst peers.Health) types.Bitmap
 	GetSilence(node types.NodeID) time.Duration
+	HasAnsweredSince(node types.NodeID, since time.Duration) bool
 	TypicalRoundTrip() time.Duration
 	IsCongested() bool
 	ListByStake() []types.NodeID
@@ -99,8 +100,8 @@ type timeoutState struct {
 	startedAt, repeatAt time.Duration
 	share               *bls.Share
 	sendCount           int
-	// resendAt is when each recipient so far may get the timeout again.
-	resendAt map[types.NodeID]time.Duration
+	// sentAt is when each recipient so far last got the timeout.
+	sentAt map[types.NodeID]time.Duration
 }
 
 // New returns a pacemaker. EnterView must precede other calls.
@@ -174,7 +175,7 @@ func (p *Pacemaker) Advance(in Input) Actions {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
 	if reason := p.findReason(in); reason != ReasonNone {
-		p.view.timeout = &timeoutState{reason: reason, startedAt: in.Now, resendAt: map[types.NodeID]time.Duration{}}
+		p.view.timeout = &timeoutState{reason: reason, startedAt: in.Now, sentAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
 	}

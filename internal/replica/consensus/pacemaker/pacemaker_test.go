@@ -48,6 +48,8 @@ func (s *script) CountFailures(node types.NodeID, _ peers.Duty) int { return s.f
 func (s *script) RecordFailure(node types.NodeID, _ peers.Duty)     { s.failureCounts[node]++ }
 func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.failureCounts, node) }
 
+func (s *script) HasAnsweredSince(types.NodeID, time.Duration) bool { return s.silence == 0 }
+
 func (s *script) GetSilence(types.NodeID) time.Duration { return s.silence }
 func (s *script) TypicalRoundTrip() time.Duration       { return 0 }
 func (s *script) IsCongested() bool                     { return s.isCongested }

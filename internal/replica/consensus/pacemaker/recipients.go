@@ -49,10 +49,15 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 	if in.Now >= timeout.repeatAt {
 		actions.Share = timeout.share
 		for _, node := range p.listRecipients() {
-			if in.Now >= timeout.resendAt[node] {
-				timeout.resendAt[node] = in.Now + p.tuning.TimeoutSpacing*time.Duration(len(p.view.Set.Validators()))
-				actions.Recipients = append(actions.Recipients, node)
+			sentAt, isRepeat := timeout.sentAt[node]
+			if isRepeat && in.Now < sentAt+p.tuning.TimeoutSpacing*time.Duration(len(p.view.Set.Validators())) {
+				continue
 			}
+			if isRepeat && p.mayBeQueued(node, sentAt, in.Now) {
+				actions.Probes = append(slices.Clip(actions.Probes), node)
+				continue
+			}
+			timeout.sentAt[node], actions.Recipients = in.Now, append(actions.Recipients, node)
 		}
 		policy := backoff.Policy{Initial: p.tuning.MinTimeoutRepeatDelay, Max: 4 * p.tuning.MinTimeoutRepeatDelay}
 		delay := p.history.scaleLimit(policy.GetDelay(timeout.sendCount))
@@ -61,6 +66,13 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 	}
 	actions.AdvanceBy = timeout.repeatAt
 	return actions
+}
+
+// mayBeQueued reports whether the timeout from sentAt may still wait on the path to node. Further copies
+// and their answers could then keep that link full. The answer to a later probe shows that it has arrived.
+func (p *Pacemaker) mayBeQueued(node types.NodeID, sentAt, now time.Duration) bool {
+	isPaced := p.view.timeout.sendCount >= p.tuning.UnpacedTimeoutCount
+	return isPaced && now < sentAt+p.tuning.StallDuration && !p.detector.HasAnsweredSince(node, sentAt)
 }
 
 // listRecipients returns the next leader that can lead, then ever more of them, and then
