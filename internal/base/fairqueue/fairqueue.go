@@ -46,6 +46,17 @@ func (q *Queue[K, V]) Push(key K, value V) {
 	q.length++
 }
 
+// AdvanceTo skips the turns of keys until isSelected holds for the next one, and reports whether it does.
+func (q *Queue[K, V]) AdvanceTo(isSelected func(K) bool) bool {
+	for range len(q.queues) {
+		if isSelected(q.last.next.key) {
+			return true
+		}
+		q.last = q.last.next
+	}
+	return false
+}
+
 // Pop removes the oldest value of the next key. The queue must not be empty.
 func (q *Queue[K, V]) Pop() (K, V) {
 	queue := q.last.next

@@ -52,6 +52,8 @@ type Disseminator struct {
 	queue       fairqueue.Queue[types.NodeID, queuedBundle]
 	sizeBytes   int
 	senderBytes map[types.NodeID]int
+	// reserveBytes may still be published in this view beyond the window of unordered batches.
+	reserveBytes int
 
 	window     congestionWindow
 	deliveries map[broadcast.Key]*delivery
@@ -80,6 +82,7 @@ func NewDisseminator(ctx *loop.Context, table *peers.Table, batches *batchpool.P
 
 // HandleTurn times the next round for the new seal.
 func (d *Disseminator) HandleTurn(turn schedule.Turn) {
+	d.reserveBytes = d.tuning.BundleBytes
 	if d.turn = turn; d.queue.Len() > 0 {
 		d.scheduleRound(d.tuning.MaxRoundInterval)
 	}
@@ -161,10 +164,11 @@ func (d *Disseminator) startRound() {
 	self, _ := d.peers.Self()
 	limitBytes := min(d.tuning.MaxRoundBytes, d.batches.GetWindowBytes(self)-d.batches.CountUnorderedBytes(self))
 	d.expireDeliveries()
+	isBlockFull := limitBytes <= 0
 	limitBytes = min(limitBytes, d.window.getFreeBytes(d.tuning.MinPublishedBytes, min(minRoundBytes, d.tuning.LocalBatchBytes*3/4)))
 	var bundles []queuedBundle
 	var unverified []*ledger.Batch
-	for limitBytes > 0 && d.queue.Len() > 0 && len(bundles) < maxBundlesPerMessage {
+	for len(bundles) < maxBundlesPerMessage && d.queue.Len() > 0 && (limitBytes > 0 || (isBlockFull && d.useReserve())) {
 		sender, bundle := d.queue.Pop()
 		if d.addQueuedBytes(sender, -bundle.getQueuedBytes()); d.ctx.IsBlocked(sender) || d.ctx.Elapsed() > bundle.expiresAt {
 			continue
@@ -194,6 +198,18 @@ func (d *Disseminator) startRound() {
 		verifier.Add(unverified...)
 		verifier.Conclude()
 	}, publish)
+}
+
+// useReserve selects a sender whose whole queue fits the rest of the view's reserve, and reports whether there is
+// one. Its transactions would otherwise time out while another node's backlog keeps the window full.
+func (d *Disseminator) useReserve() bool {
+	return d.queue.AdvanceTo(func(sender types.NodeID) bool {
+		fits := d.senderBytes[sender] <= d.reserveBytes
+		if fits {
+			d.reserveBytes -= d.senderBytes[sender]
+		}
+		return fits
+	})
 }
 
 // planBatches returns the size and the trees for the batches of a round of roundBytes.

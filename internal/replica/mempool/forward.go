@@ -36,7 +36,7 @@ type bundle struct {
 	key            broadcast.Key
 	isAcknowledged bool
 	// changedAt is when the bundle was built, sent or acknowledged.
-	changedAt time.Duration
+	changedAt, sentAt time.Duration
 	// timeout is for how long the disseminator keeps the bundle.
 	timeout          time.Duration
 	missedBlockCount int
@@ -70,9 +70,9 @@ type forwarding struct {
 	// failureCount counts the timeouts since a block last resolved an own transaction.
 	failureCount int
 	// prefersSelf makes this node the disseminator of its next message, if it is usable.
-	prefersSelf              bool
-	sendTimer, deliveryTimer *loop.Trigger
-	isolationMonitor         *isolationMonitor
+	prefersSelf                          bool
+	sendTimer, deliveryTimer, hedgeTimer *loop.Trigger
+	isolationMonitor                     *isolationMonitor
 }
 
 // HandleTurn times the next message for the new seal.
@@ -213,6 +213,7 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 	for _, sent := range bundles {
 		p.lastSequence++
 		sent.sequence, sent.disseminator, sent.changedAt, sent.timeout = p.lastSequence, disseminator, p.ctx.Elapsed(), timeout
+		sent.sentAt = sent.changedAt
 		transactions := make([]byte, 0, sent.sizeBytes)
 		for _, pending := range sent.entries {
 			transactions = append(transactions, pending.transaction.Bytes...)
@@ -227,6 +228,7 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 		p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
 	}
 	p.deliveryTimer.RunBy(p.ctx.Elapsed() + p.getAcknowledgmentDelay())
+	p.hedgeTimer.RunBy(p.ctx.Elapsed() + p.tuning.HedgeDelay/2)
 }
 
 func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -269,5 +270,23 @@ func TestWindowOfABusyNetworkGrowsAndItsMessagesStayWithinTheirLimit(t *testing.
 	}
 	if c.RunFor(c.slot / 4); forwardedBytes < backlogBytes {
 		t.Errorf("%d bytes are forwarded without an acknowledgment, expected at least %d", forwardedBytes, backlogBytes)
+	}
+}
+
+func TestBundleOfASilentDisseminatorIsInTheSameBlock(t *testing.T) {
+	c := newCluster(nil)
+	for c.getLeader() == c.getDisseminator() {
+		c.enterNextView()
+	}
+	n, silent := c.getIngress(3), c.getDisseminator()
+	isSilent := false
+	c.Filter = func(m *looptest.Message) bool {
+		isSilent = isSilent || m.Kind == wire.KindTransactions
+		return !isSilent || m.To != silent.Peer
+	}
+	c.Schedule(c.slot*2/3, func() { n.checkAdd(t, c.signTransfers(0, 60), nil) })
+	c.checkItemCounts(t, 60)
+	if n.table.IsSuspended(silent.Peer.Node, peers.DutyDisseminate) {
+		t.Error("the disseminator is suspended before its timeout")
 	}
 }

@@ -77,6 +77,7 @@ func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, kee
 		forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
+	p.hedgeTimer = loop.NewTrigger(ctx, p.hedgeBundles)
 	p.isolationMonitor = &isolationMonitor{ctx: ctx, peers: table, hasPending: func() bool { return p.Len() > 0 }}
 	p.keepers = keepers
 	p.flushTimer, p.retryTimer = loop.NewTrigger(ctx, p.flushBundles), loop.NewTrigger(ctx, p.retryUnattested)

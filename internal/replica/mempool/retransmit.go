@@ -72,6 +72,7 @@ func (p *Pool) checkDelivery() {
 // again those whose batch no block can still take.
 func (p *Pool) reviewBundles(registry *ledger.Registry) {
 	sinceSeal := p.getTimeSinceSeal()
+	p.logMissedSeal(p.ctx.Elapsed() - sinceSeal)
 	p.requeueBundles(func(sent *bundle) bool {
 		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
 			if p.failureCount = 0; !p.peers.IsSuspended(sent.disseminator, peers.DutyDisseminate) {
@@ -93,6 +94,22 @@ func (p *Pool) reviewBundles(registry *ledger.Registry) {
 		}
 		return isLost
 	})
+}
+
+// logMissedSeal tells how long before sealedAt the oldest transaction that the block omits has reached each stage.
+func (p *Pool) logMissedSeal(sealedAt time.Duration) {
+	for _, sent := range p.bundles {
+		index := slices.IndexFunc(sent.entries, (*entry).isUnresolved)
+		if index < 0 {
+			continue
+		}
+		if lead := sealedAt - sent.entries[index].addedAt; lead > p.tuning.CollectionDelay {
+			p.ctx.Logger.Debug("transaction missed a seal", "height", p.tip.Height, "added", lead,
+				"forwarded", sealedAt-sent.sentAt, "is_acknowledged", sent.isAcknowledged,
+				"last_step", sealedAt-sent.changedAt, "disseminator", sent.disseminator)
+		}
+		return
+	}
 }
 
 // recordLoss suspends a disseminator that has lost a bundle. Without an outage or congestion as the

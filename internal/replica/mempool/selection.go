@@ -90,7 +90,7 @@ func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 }
 
 // listUsableDisseminators returns those with the best health, in the order of preference.
-// One that has failed ranks last. One that is not connected yet, that the leader
+// One that has failed ranks last. One that is not connected yet or silent, that the leader
 // distrusts, or that exceeds its window, counts as slow.
 func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
@@ -102,7 +102,7 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 		}
 		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
-		} else if !p.peers.IsObserved(node) ||
+		} else if !p.peers.IsObserved(node) || p.isSilent(node) ||
 			distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > p.batches.GetMaxWindowBytes(node)*3/2 {
 			health = max(health, peers.Slow)
 		}

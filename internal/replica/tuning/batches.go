@@ -26,6 +26,8 @@ type Batches struct {
 	MinWitnessedBytes int
 	// MaxBundleTimeout bounds the wait for a bundle that was lost on its way to a healthy disseminator.
 	MaxBundleTimeout time.Duration
+	// HedgeDelay is the silence of a probed disseminator after which its bundles go to another too.
+	HedgeDelay time.Duration
 	// MaxMissedBlocks that could have taken a bundle make the node forward it to another disseminator.
 	MaxMissedBlocks int
 	// BytesPerDisseminator of each block take one more disseminator into use. Each one costs
@@ -93,6 +95,7 @@ func newBatches(slot time.Duration) Batches {
 		MaxTargetDelay:            slot / 3,
 		MinWitnessedBytes:         4 << 10,
 		MaxBundleTimeout:          2 * slot,
+		HedgeDelay:                slot / 16,
 		MaxMissedBlocks:           2,
 		BytesPerDisseminator:      256 << 10,
 		DisseminatorProbeInterval: 8 * slot,

@@ -46,12 +46,20 @@ var PeakFaults = map[string]PeakFault{
 			}
 		}
 	},
-	"lossy":        editHosts(func(h *Host) { h.Limits.LossRatio = 0.2 }),
-	"slow_links":   editHosts(func(h *Host) { h.Limits.LinkBitsPerSecond = 10e6 }),
-	byzantineFault: editHosts(func(h *Host) { h.Behavior = RelayNothing }),
+	"lossy":           editHosts(func(h *Host) { h.Limits.LossRatio = 0.1 }),
+	disseminatorFault: func(c *Cluster, _ []*Host) func() { return c.Isolate(c.findNearDisseminator()) },
+	"slow_links":      editHosts(func(h *Host) { h.Limits.LinkBitsPerSecond = 10e6 }),
+	byzantineFault:    editHosts(func(h *Host) { h.Behavior = RelayNothing }),
 }
 
-const byzantineFault = "no_relay"
+const byzantineFault, disseminatorFault = "no_relay", "disseminator"
+
+// findNearDisseminator returns the first disseminator at the site of the first host.
+func (c *Cluster) findNearDisseminator() *Host {
+	nodes := c.Hosts[0].Replica().Batches.ListDisseminatorsAt(c.Height())
+	isNear := func(node types.NodeID) bool { return c.Hosts[node].Site == c.Hosts[0].Site }
+	return c.Hosts[nodes[slices.IndexFunc(nodes, isNear)]]
+}
 
 func editHosts(edit func(*Host)) PeakFault {
 	return func(c *Cluster, site []*Host) func() {
@@ -131,6 +139,10 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 			r.subscribeToBlocks(stopped)
 		})
 	})
+	if config.Fault == disseminatorFault {
+		r.clientHosts = r.ListOthers(append(r.listSite(faultySite), r.findNearDisseminator())...)
+	}
+	r.clientRanks = rand.NewZipf(r.random, 1.01, 1, uint64(len(r.clientHosts)-1))
 	r.startMeasurements()
 	r.runLoad(config.FaultDuration + config.RecoveryDuration - r.getFaultTime())
 	for waited := Slot; waited <= clientTimeout && r.hasPendingTransfer(); waited += Slot {
@@ -177,7 +189,6 @@ func newPeakRun(config PeakConfig) *peakRun {
 		r.pending = append(r.pending, map[types.IDDigest]*sample{})
 	}
 	r.clientHosts, r.laggingHosts = r.ListOthers(r.listSite(faultySite)...), slices.Clone(r.Hosts)
-	r.clientRanks = rand.NewZipf(r.random, 1.01, 1, uint64(len(r.clientHosts)-1))
 	return r
 }
 

@@ -17,7 +17,7 @@ var (
 // TestSiteFailure models scenarios/wan/site-failure.toml. Each fault hits a leader, and
 // ten consecutive seeds cover its slot.
 func TestSiteFailure(t *testing.T) {
-	for _, fault := range []string{"cut", "power"} {
+	for _, fault := range []string{"cut", "power", "lossy", "disseminator"} {
 		for seed := *siteFirstSeed; seed < *siteFirstSeed+*siteSeedCount; seed++ {
 			t.Run(fmt.Sprint(fault, "/", seed), func(t *testing.T) {
 				t.Parallel()
