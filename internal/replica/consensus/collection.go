@@ -187,7 +187,21 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 		})
 	}
 	deadline := c.ctx.Elapsed() + min(2*c.approvalDuration, c.ctx.Tuning().Views.MaxDeferralDelay)
-	c.deferRequests(link.View(), deadline, func() { askThrough(len(byStake)) })
+	c.deferRequests(link.View(), deadline, func() {
+		if c.needsLateVotes(permitted) {
+			askThrough(len(byStake))
+		}
+	})
+}
+
+// needsLateVotes reports whether further votes for permitted serve a quorum or a reward. One vote earns
+// the reward, and the next block gets it from the leader. Each request costs a pairing and an fsync.
+func (c *collection) needsLateVotes(permitted *protocol.Proof) bool {
+	link := permitted.Permit.Link
+	if !link.IsFinalizing() {
+		return !c.tallies.HasQuorum(link) || !c.tallies.IsPermitted(types.NewFinalizingLink(link.Target))
+	}
+	return !c.tallies.HasQuorum(link) || c.Peers.IsSelf(c.turn.FindLeader(link.View()))
 }
 
 // deferRequests calls sendRequests after DeferralDelay. Under congestion they would delay the

@@ -25,7 +25,7 @@ func countLongDeferrals(t *testing.T, viewCount int, threadsPerCore float64) (lo
 	values, askedAt, delays := s.Hosts[0].Replica().Context.Tuning().Views, map[types.Link]time.Duration{}, []time.Duration{}
 	s.Drop(func(m *sim.Message) bool {
 		var proof protocol.Proof
-		if m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && proof.Permit != nil && !proof.Permit.Link.IsFinalizing() {
+		if m.Kind == wire.KindAnnouncement && codec.Decode(m.Payload, &proof) == nil && proof.Permit != nil && proof.Permit.Link.IsFinalizing() {
 			link := proof.Permit.Link
 			if askedAt[link] = cmp.Or(askedAt[link], s.Elapsed()); m.To == s.Hosts[len(stakes)-1] {
 				delays = append(delays, s.Elapsed()-askedAt[link])

@@ -70,3 +70,26 @@ func TestLeaderIndexesVotesOfACollectionThatItRepeats(t *testing.T) {
 	s.WaitForView(view, s.Hosts...)
 	expectIndexedVote(t, s)
 }
+
+func TestSmallValidatorEarnsItsRewardWithOneVote(t *testing.T) {
+	s := sim.NewScript(t, sim.Config{Stakes: slices.Concat([]uint64{9000, 9000}, slices.Repeat([]uint64{20}, 31), []uint64{10})})
+	smallest, justifyingCount := s.Hosts[len(s.Hosts)-1], 0
+	s.WaitForBlocks(2, s.Hosts...)
+	s.Drop(func(m *sim.Message) bool {
+		var shares protocol.Shares
+		if m.From == smallest && m.Kind == wire.KindShares && codec.Decode(m.Payload, &shares) == nil {
+			if shares.Vote != nil && !shares.Vote.Link.IsFinalizing() {
+				justifyingCount++
+			}
+		}
+		return false
+	})
+	for range 4 {
+		s.WaitForBlocks(1, smallest)
+		registry := smallest.Replica().Chain.Registry()
+		if height := registry.Participation[smallest.Node].LastVoteHeight; height != registry.Height || justifyingCount > 0 {
+			t.Fatalf("block %d records a vote at height %d after %d votes for J, expected its own height and none",
+				registry.Height, height, justifyingCount)
+		}
+	}
+}

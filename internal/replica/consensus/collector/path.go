@@ -60,6 +60,11 @@ func (c *Collector) IsPermitted(link types.Link) bool {
 	return t != nil && t.isPermitted()
 }
 
+// HasQuorum reports whether the open tally of the votes for link is complete.
+func (c *Collector) HasQuorum(link types.Link) bool {
+	return c.findTally(protocol.Subject{Vote: link}).hasQuorum()
+}
+
 func (t *tally) isPermitted() bool {
 	switch {
 	case !t.subject.IsVote():
