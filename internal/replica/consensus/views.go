@@ -55,11 +55,10 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	mustSkip := view == types.FirstView(view.Era()) || (e.version4 != nil && (e.version4.MustSkip(view) || e.version4.IsViewBlocked()))
-	_, clockOffset := e.Peers.GetTiming(e.turn.Leader)
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), MustSkip: mustSkip, MayLackPermit: e.incarnation.mayLackPermit(),
 		IsProposalOutdated: e.isProposalOutdated(), CertificateCount: e.countPendingCertificates(),
-		Lag: e.ctx.GetLag(), LeaderClockLag: max(-clockOffset, 0),
+		Lag: e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)

@@ -111,3 +111,14 @@ func (t *Table) ListRemoteSites(count int) []types.NodeID {
 	})
 	return largest[:min(len(largest), count)]
 }
+
+// SampleSite returns up to count other connected validators at the site of node, or none if that is the own site.
+func (t *Table) SampleSite(node types.NodeID, count int) []types.NodeID {
+	site, _ := t.GetLandmark(node)
+	if site == NoLandmark || site == t.landmark || t.IsSameSite(node) {
+		return nil
+	}
+	sample := t.listConnectedValidators(func(other *instance) bool { return other.landmark == site && other.peer.Node != node })
+	t.ctx.Random().Shuffle(len(sample), func(left, right int) { sample[left], sample[right] = sample[right], sample[left] })
+	return sample[:min(len(sample), count)]
+}

@@ -55,9 +55,8 @@ type Batches struct {
 	// A leader orders once per OrderInterval, and earlier once MinOrderBytes are waiting.
 	OrderInterval time.Duration
 	MinOrderBytes int
-	// HeartbeatInterval is the longest time between a leader's segments, and SealHeartbeatInterval
-	// that from its seal until its proposal.
-	HeartbeatInterval, SealHeartbeatInterval time.Duration
+	// HeartbeatInterval is the longest time between a leader's segments.
+	HeartbeatInterval time.Duration
 	// MaxExecutingBytes paces the order by the leader's own execution.
 	MaxExecutingBytes int
 	// MinAllowanceBytes of each disseminator can be ordered before a quorum has reported them.
@@ -110,16 +109,15 @@ func newBatches(slot time.Duration) Batches {
 		MaxVerifiedBytes:    512 << 10,
 		MaxUnconcludedBytes: 8 << 20,
 
-		OrderInterval:         slot / 10,
-		MinOrderBytes:         2 << 20,
-		HeartbeatInterval:     slot / 8,
-		SealHeartbeatInterval: slot / 25,
-		MaxExecutingBytes:     8 << 20,
-		MinAllowanceBytes:     96 << 10,
-		FirstReportTimeout:    slot / 4,
-		SealProbeMargin:       slot / 4,
-		MaxDemandAge:          slot * 5 / 2,
-		MinPeakBytes:          256 << 10,
+		OrderInterval:      slot / 10,
+		MinOrderBytes:      2 << 20,
+		HeartbeatInterval:  slot / 8,
+		MaxExecutingBytes:  8 << 20,
+		MinAllowanceBytes:  96 << 10,
+		FirstReportTimeout: slot / 4,
+		SealProbeMargin:    slot / 4,
+		MaxDemandAge:       slot * 5 / 2,
+		MinPeakBytes:       256 << 10,
 
 		InquiredPeerCount:    4,
 		LeaderSampleCount:    6,

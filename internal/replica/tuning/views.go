@@ -11,8 +11,10 @@ type Views struct {
 	// IdleLimit is how long a leader may send nothing, and LateLimit how long after the
 	// expected seal its block may lack finality. A scale of at least 1 multiplies both.
 	IdleLimit, LateLimit time.Duration
-	// From its seal until its proposal, a leader may be silent for SealSilenceLimit and a round trip.
-	SealSilenceLimit time.Duration
+	// Once a leader's message is SiteCheckMargin later than its path explains, SiteCheckCount validators at
+	// its site are probed. Their answers have the same margin.
+	SiteCheckMargin time.Duration
+	SiteCheckCount  int
 	// LeaderProbeDelay is the leader's silence after which the next leaders are probed.
 	LeaderProbeDelay time.Duration
 	// PermitWait is how long a leader may send nothing while it may lack validators for any kind of permit.
@@ -84,7 +86,8 @@ func newViews(slot time.Duration) Views {
 		IdleLimit:        slot / 4,
 		LateLimit:        slot / 2,
 		LeaderProbeDelay: slot * 3 / 20,
-		SealSilenceLimit: slot / 16,
+		SiteCheckMargin:  slot / 40,
+		SiteCheckCount:   3,
 		PermitWait:       slot,
 		StallDuration:    2 * slot,
 

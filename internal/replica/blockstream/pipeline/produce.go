@@ -27,7 +27,6 @@ type production struct {
 	offerers types.Bitmap
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
-	sealAt     time.Duration
 
 	availability                *availability
 	reportTimer, heartbeatTimer *loop.Trigger
@@ -50,8 +49,8 @@ type production struct {
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
 	current := &production{
-		parentView: prologue.Parent.LastLink().View(), sealAt: sealAt,
-		isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+		parentView: prologue.Parent.LastLink().View(),
+		isFull:     p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
 	}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
@@ -123,11 +122,7 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
 	p.streams.PublishSegment(payload, shape)
 	p.events.OnProgress(p.turn.View)
-	now, interval := p.ctx.Elapsed(), p.tuning.HeartbeatInterval
-	if sealInterval := p.tuning.SealHeartbeatInterval; !p.peers.IsCongested() {
-		interval = min(interval, max(p.production.sealAt+sealInterval/2-now, sealInterval))
-	}
-	p.production.heartbeatTimer.RunAt(now + interval)
+	p.production.heartbeatTimer.RunAt(p.ctx.Elapsed() + p.tuning.HeartbeatInterval)
 }
 
 func (p *Pipeline) publishPart(next Part) {

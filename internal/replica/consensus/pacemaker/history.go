@@ -18,6 +18,8 @@ type history struct {
 	// block resets it, and so do FullLimitViewInterval other views in a row.
 	earlyTimeoutCount int
 	lastEarlyView     types.View
+	// silentSite is that of a leader since the last finalized block, if no validator there has answered.
+	silentSite peers.Landmark
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
 	certificateCount int
 	pausedUntil      time.Duration
@@ -58,7 +60,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		if view.isCongested {
 			maxScale = p.tuning.MaxScale
 		}
-		h.scale, h.earlyTimeoutCount = h.scale*p.tuning.ScaleDecay, 0
+		h.scale, h.earlyTimeoutCount, h.silentSite = h.scale*p.tuning.ScaleDecay, 0, peers.NoLandmark
 		h.recordMeasurement(min(view.usage*p.tuning.ScaleGrowth, maxScale))
 		return
 	}
@@ -92,7 +94,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 // then only postpone the verdict on the next leader.
 func (p *Pacemaker) hasLeaderStopped() bool {
 	leader := p.view.Leader
-	isUnanswered := p.detector.GetSilence(leader) > p.tuning.SealSilenceLimit+p.detector.TypicalRoundTrip()
+	isUnanswered := p.detector.GetSilence(leader) > p.getAnswerLimit()
 	return p.assessLeader(leader) >= peers.Behind || (isUnanswered && (!p.view.isCongested || !p.view.hasProgress))
 }
 

@@ -4,7 +4,6 @@
 package pacemaker
 
 import (
-	"math"
 	"time"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
@@ -12,12 +11,6 @@ import (
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/tuning"
 	"marlowe.example/marrow/types"
-)
-
-const (
-	never = time.Duration(math.MaxInt64)
-	// minSealSilence covers the pauses of a healthy process, and so does not depend on the slot.
-	minSealSilence = 200 * time.Millisecond
 )
 
 // Detector is the failure detector.
@@ -30,6 +23,9 @@ type Detector interface {
 	ListValidators(worst peers.Health) types.Bitmap
 	GetSilence(node types.NodeID) time.Duration
 	HasAnsweredSince(node types.NodeID, since time.Duration) bool
+	IsWideArea() bool
+	GetLandmark(node types.NodeID) (landmark peers.Landmark, isKnown bool)
+	SampleSite(node types.NodeID, count int) []types.NodeID
 	TypicalRoundTrip() time.Duration
 	IsCongested() bool
 	ListByStake() []types.NodeID
@@ -48,8 +44,6 @@ type Input struct {
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
 	Lag time.Duration
-	// LeaderClockLag is how far the leader's clock is behind the own, or zero.
-	LeaderClockLag time.Duration
 }
 
 // Actions are what the caller must do after Advance.
@@ -84,9 +78,10 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
-	// hasProbed says that the next leaders were probed since the last progress.
+	// hasProbed refers to the next leaders.
 	hasProbed  bool
 	probeRound probeRoundState
+	siteCheck  siteCheck
 
 	// reported is the strongest reason given to ReportLeader, and detail describes it.
 	reported Reason
@@ -124,7 +119,10 @@ func (p *Pacemaker) RecordFinality(now time.Duration) { p.finalizedAt, p.view.ha
 func (p *Pacemaker) RecordProgress(now time.Duration, view types.View) {
 	if view == p.view.View {
 		p.measureUsage(now)
-		p.view.progressAt, p.view.hasProgress, p.view.hasProbed = now, true, false
+		p.view.progressAt, p.view.hasProgress, p.view.siteCheck = now, true, siteCheck{}
+		if p.history.silentSite != peers.NoLandmark && p.isAtSilentSite(p.view.Leader) {
+			p.history.silentSite = peers.NoLandmark
+		}
 	}
 }
 
@@ -164,19 +162,20 @@ func (p *Pacemaker) Advance(in Input) Actions {
 	}
 	p.measureUsage(in.Now)
 	silentAt, lateAt := p.getDeadlines(in.Now)
-	sealDeadline := p.getSealDeadline(in)
-	actions := Actions{AdvanceBy: min(silentAt, lateAt, sealDeadline)}
-	// A leader that misses one segment may have failed together with its successors. Their
-	// answers are due by the timeout, which then goes to one that has answered.
-	probeAt := min(p.getProbeTime(), sealDeadline-3*p.detector.TypicalRoundTrip()/2)
-	if !p.view.hasProbed && (in.Now >= probeAt || p.isWaitingForPermit(in)) {
+	actions := Actions{AdvanceBy: min(silentAt, lateAt)}
+	// A leader that misses one segment may have failed together with its successors.
+	if probeAt := p.getProbeTime(); !p.view.hasProbed && (in.Now >= probeAt || p.isWaitingForPermit(in)) {
 		p.view.hasProbed, actions.Probes = true, p.listLeaders(p.view.View)
-	} else if !p.view.hasProbed {
+	} else if in.Now < probeAt {
 		actions.AdvanceBy = min(actions.AdvanceBy, probeAt)
 	}
+	p.checkLeaderSite(in.Now, &actions)
 	if reason := p.findReason(in); reason != ReasonNone {
 		p.view.timeout = &timeoutState{reason: reason, startedAt: in.Now, sentAt: map[types.NodeID]time.Duration{}}
 		p.timeoutCount++
+		if reason == ReasonSiteSilent {
+			actions.Probes = append(actions.Probes, p.view.Leader) // That starts a search for relays.
+		}
 		actions.Sign, actions.AdvanceBy = true, in.Now+p.tuning.StallDuration
 	}
 	return actions
@@ -203,16 +202,6 @@ func (p *Pacemaker) getDeadlines(now time.Duration) (silentAt, lateAt time.Durat
 		idleFrom = min(idleFrom, now-silence)
 	}
 	return idleFrom + p.history.scaleLimit(p.tuning.IdleLimit), lateFrom + p.history.scaleLimit(p.tuning.LateLimit)
-}
-
-// getSealDeadline applies to a leader that streams a block. From its seal on it sends frequent
-// heartbeats until the proposal, because all transfers of the slot would wait for its replacement.
-func (p *Pacemaker) getSealDeadline(in Input) time.Duration {
-	if !p.view.hasProgress || p.view.hasProposal || !p.allowsEarlyTimeout() {
-		return never
-	}
-	limit := max(p.tuning.SealSilenceLimit+p.detector.TypicalRoundTrip(), minSealSilence)
-	return max(p.view.progressAt, p.view.SealAt+in.LeaderClockLag) + limit
 }
 
 func (p *Pacemaker) getProbeTime() time.Duration {

@@ -27,6 +27,9 @@ type script struct {
 	failureCounts map[types.NodeID]int
 	isCongested   bool
 	silence       time.Duration
+	// The validators below siteSize are at another site, whose probes are open since siteProbedAt.
+	siteSize     types.NodeID
+	siteProbedAt time.Duration
 }
 
 func newScript(t *testing.T) *script {
@@ -50,10 +53,25 @@ func (s *script) RecordSuccess(node types.NodeID, _ peers.Duty)     { delete(s.f
 
 func (s *script) HasAnsweredSince(types.NodeID, time.Duration) bool { return s.silence == 0 }
 
-func (s *script) GetSilence(types.NodeID) time.Duration { return s.silence }
-func (s *script) TypicalRoundTrip() time.Duration       { return 0 }
-func (s *script) IsCongested() bool                     { return s.isCongested }
-func (s *script) ListByStake() []types.NodeID           { return peers.SortByStake(s.Set) }
+func (s *script) GetSilence(node types.NodeID) time.Duration {
+	if node > 0 && node < s.siteSize && s.siteProbedAt > 0 {
+		return s.now - s.siteProbedAt
+	}
+	return s.silence
+}
+
+func (s *script) GetLandmark(node types.NodeID) (peers.Landmark, bool) {
+	if node < s.siteSize {
+		return 1, true
+	}
+	return 2, true
+}
+
+func (s *script) SampleSite(types.NodeID, int) []types.NodeID { return []types.NodeID{1, 2} }
+func (s *script) IsWideArea() bool                            { return s.siteSize > 0 }
+func (s *script) TypicalRoundTrip() time.Duration             { return 0 }
+func (s *script) IsCongested() bool                           { return s.isCongested }
+func (s *script) ListByStake() []types.NodeID                 { return peers.SortByStake(s.Set) }
 
 func (s *script) ListValidators(worst peers.Health) types.Bitmap {
 	return types.NewBitmap(slices.DeleteFunc(s.ListByStake(), func(node types.NodeID) bool { return s.health[node] > worst })...)
@@ -106,15 +124,15 @@ func TestTimeoutDelays(t *testing.T) {
 		"slow_near_the_seal": {func(s *script) {
 			s.streamFor(slot * 7 / 8)
 			s.health[0] = peers.Slow
-		}, slot/8 + minSealSilence},
-		"silent_at_the_seal": {func(s *script) { s.streamFor(slot) }, minSealSilence},
-		"congested_at_the_seal": {func(s *script) {
-			s.isCongested = true
-			s.streamFor(slot)
 		}, slot / 4},
+		"silent_at_the_seal":     {func(s *script) { s.streamFor(slot) }, slot / 4},
 		"probed_before_the_view": {func(s *script) { s.silence = slot / 4 }, 0},
 		"slow_during_a_stall": {func(s *script) {
 			s.now, s.health[0] = 3*slot, peers.Slow
+			s.enterViewOf(0)
+		}, slot / 4},
+		"slow_after_an_outage": {func(s *script) {
+			s.now, s.health[0], s.history.scale = 3*slot, peers.Slow, s.tuning.MaxScale
 			s.enterViewOf(0)
 		}, 0},
 		"suspended_once_during_a_stall": {func(s *script) {
@@ -368,4 +386,28 @@ func TestLimitsStartWhenALeaderStopsWaitingForAPermit(t *testing.T) {
 	s.Advance(Input{Now: s.now, MayLackPermit: true})
 	s.RecordProposal(s.now, s.view.View)
 	s.expectTimeoutAfter(slot / 2)
+}
+
+func TestOnlyASilentSiteShortensTheWaitForAProposal(t *testing.T) {
+	s := newScript(t)
+	s.siteSize = 3
+	s.streamFor(slot)
+	s.expectTimeoutAfter(slot / 4) // The leader may be busy, because its site answers.
+
+	s.RecordFinality(s.now)
+	s.enterViewOf(0)
+	clear(s.failureCounts)
+	s.history = history{scale: 1, measuredScale: 1}
+	s.streamFor(slot)
+	s.siteProbedAt = s.now + s.tuning.SiteCheckMargin
+	s.expectTimeoutAfter(2 * s.tuning.SiteCheckMargin)
+	s.HandleSignature(s.view.View, new(bls.Share))
+	if recipients := s.Advance(Input{Now: s.now}).Recipients; slices.Max(recipients) < s.siteSize {
+		t.Errorf("the timeout goes to %v, expected a validator of another site", recipients)
+	}
+	s.enterViewOf(1)
+	s.siteProbedAt = 0
+	s.expectTimeoutAfter(0)
+	s.enterViewOf(5)
+	s.streamFor(slot)
 }

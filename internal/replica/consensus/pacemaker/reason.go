@@ -19,6 +19,7 @@ const (
 	ReasonLate
 	ReasonUnavailable
 	ReasonSlow
+	ReasonSiteSilent
 	ReasonOmitsBatches
 	ReasonOutdated
 )
@@ -32,6 +33,7 @@ func (r Reason) String() string {
 		ReasonLate:         "the leader has not finalized in time",
 		ReasonUnavailable:  "the leader is down or behind",
 		ReasonSlow:         "the leader is slow",
+		ReasonSiteSilent:   "the leader's site does not answer",
 		ReasonOmitsBatches: "the leader omits waiting batches",
 		ReasonOutdated:     "the proposal's source is outdated",
 	}[r]
@@ -65,7 +67,9 @@ func (p *Pacemaker) findReason(in Input) Reason {
 		return ReasonNone
 	case in.IsProposalOutdated && p.hasMissedQuorum(in.Now):
 		return ReasonOutdated
-	case in.Now >= p.getSealDeadline(in), p.isSlowBeforeSeal(in.Now):
+	case p.isAtSilentSite(view.Leader):
+		return ReasonSiteSilent
+	case p.isSlowBeforeSeal(in.Now):
 		return ReasonSlow
 	}
 	return view.reported
@@ -80,14 +84,15 @@ func (p *Pacemaker) allowsEarlyTimeout() bool {
 }
 
 // isSlowBeforeSeal reports whether the leader is slow or suspended, while another could still seal as early.
-// In a stall any leader may have failed once.
+// If leading is too much for any host, each leader looks slow. So in a stall it takes two failures, or limits
+// that an outage has raised.
 func (p *Pacemaker) isSlowBeforeSeal(now time.Duration) bool {
 	view := &p.view
 	if view.hasProgress && (view.hasProposal || now >= view.SealAt-p.tuning.IdleLimit) {
 		return false
 	}
-	if p.IsStalled(now) && p.detector.CountFailures(view.Leader, peers.DutyLead) == 1 {
-		return p.detector.GetHealth(view.Leader) >= peers.Slow
+	if h := &p.history; p.IsStalled(now) && p.detector.CountFailures(view.Leader, peers.DutyLead) < 2 {
+		return h.scale >= p.tuning.OverloadScale*h.measuredScale && p.detector.GetHealth(view.Leader) >= peers.Slow
 	}
 	return p.assessLeader(view.Leader) == peers.Slow
 }

@@ -108,7 +108,9 @@ func (p *Pacemaker) listRecipients() []types.NodeID {
 	return recipients
 }
 
-func (p *Pacemaker) hasAnswered(node types.NodeID) bool { return p.detector.GetSilence(node) == 0 }
+func (p *Pacemaker) hasAnswered(node types.NodeID) bool {
+	return p.detector.GetSilence(node) == 0 && !p.isAtSilentSite(node)
+}
 
 // probeRoundState is the progress of probing all validators in the current view.
 type probeRoundState struct {
