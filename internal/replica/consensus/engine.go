@@ -215,7 +215,11 @@ func (e *Engine) Start(isHalted bool) {
 
 // HandleTick must be called once per slot.
 func (e *Engine) HandleTick() {
-	e.Peers.Probe(e.pacemaker.ListMonitoredLeaders()...)
+	leaders := e.pacemaker.ListMonitoredLeaders()
+	if e.pacemaker.IsStreaming(e.ctx.Elapsed()) {
+		leaders = leaders[1:] // The current leader is alive, and has enough messages to answer.
+	}
+	e.Peers.Probe(leaders...)
 	e.subscriptions.exchangeStatus()
 	if e.isFenced() && e.Peers.Role() != peers.RoleHalted {
 		e.incarnation.handleTick()
