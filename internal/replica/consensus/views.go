@@ -55,10 +55,13 @@ func (e *Engine) advancePacemaker() {
 		return
 	}
 	mustSkip := view == types.FirstView(view.Era()) || (e.version4 != nil && (e.version4.MustSkip(view) || e.version4.IsViewBlocked()))
+	proposal := e.voter.FindProposal(view)
 	actions := e.pacemaker.Advance(pacemaker.Input{
 		Now: e.ctx.Elapsed(), MustSkip: mustSkip, MayLackPermit: e.incarnation.mayLackPermit(),
-		IsProposalOutdated: e.isProposalOutdated(), CertificateCount: e.countPendingCertificates(),
-		Lag: e.ctx.GetLag(),
+		IsProposalOutdated: proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound()),
+		IsProposalExecuted: proposal != nil && e.Chain.HasExecutedBlock(proposal.Link().Target.Hash),
+		CertificateCount:   e.countPendingCertificates(),
+		Lag:                e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probe(actions.Probes...)
@@ -94,11 +97,6 @@ func (e *Engine) countPendingCertificates() int {
 		return len(source.Certificates)
 	}
 	return 0
-}
-
-func (e *Engine) isProposalOutdated() bool {
-	proposal := e.voter.FindProposal(e.turn.View)
-	return proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound())
 }
 
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {

@@ -40,6 +40,8 @@ type Input struct {
 	MayLackPermit bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
+	// IsProposalExecuted says that the validator holds the proposal's block.
+	IsProposalExecuted bool
 	// CertificateCount is the number of certificates on the highest justified block.
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.

@@ -188,14 +188,14 @@ func TestEarlyTimeoutsSpareEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
 	for reason, provoke := range map[Reason]func(*script){
 		ReasonSlow:         func(s *script) { s.health[s.view.Leader] = peers.Slow },
 		ReasonOmitsBatches: func(s *script) { s.ReportLeader(s.view.View, ReasonOmitsBatches, "") },
-		ReasonOutdated:     func(s *script) { s.RecordProposal(s.now-slot/2, s.view.View) },
+		ReasonNoQuorum:     func(s *script) { s.RecordProposal(s.now-slot/2, s.view.View) },
 	} {
 		s, sparedViews := newScript(t), []types.View{}
 		for view := types.View(101); view <= 120; view++ {
 			s.enterView(view)
 			s.history.scale = s.tuning.MaxScale
 			clear(s.failureCounts)
-			if provoke(s); !s.Advance(Input{Now: s.now, IsProposalOutdated: reason == ReasonOutdated}).Sign {
+			if provoke(s); !s.Advance(Input{Now: s.now, IsProposalOutdated: reason == ReasonNoQuorum}).Sign {
 				sparedViews = append(sparedViews, view)
 			} else if s.view.timeout.reason != reason {
 				t.Fatalf("view %d ended because %v, expected %v", view, s.view.timeout.reason, reason)
@@ -410,4 +410,16 @@ func TestOnlyASilentSiteShortensTheWaitForAProposal(t *testing.T) {
 	s.expectTimeoutAfter(0)
 	s.enterViewOf(5)
 	s.streamFor(slot)
+}
+
+func TestOutageDoesNotProlongTheWaitForSignatures(t *testing.T) {
+	for _, isExecuted := range []bool{false, true} {
+		s := newScript(t)
+		s.history.scale = s.tuning.MaxScale
+		s.RecordProposal(0, s.view.View)
+		isEarly := s.Advance(Input{Now: 3*slot/4 - stepTime, IsProposalExecuted: isExecuted}).Sign
+		if hasTimedOut := s.Advance(Input{Now: 3 * slot / 4, IsProposalExecuted: isExecuted}).Sign; isEarly || hasTimedOut != isExecuted {
+			t.Errorf("executed %t: timed out before 3/4 slot: %t, and then: %t", isExecuted, isEarly, hasTimedOut)
+		}
+	}
 }

@@ -21,7 +21,7 @@ const (
 	ReasonSlow
 	ReasonSiteSilent
 	ReasonOmitsBatches
-	ReasonOutdated
+	ReasonNoQuorum
 )
 
 func (r Reason) String() string {
@@ -35,7 +35,7 @@ func (r Reason) String() string {
 		ReasonSlow:         "the leader is slow",
 		ReasonSiteSilent:   "the leader's site does not answer",
 		ReasonOmitsBatches: "the leader omits waiting batches",
-		ReasonOutdated:     "the proposal's source is outdated",
+		ReasonNoQuorum:     "the proposal lacks a quorum",
 	}[r]
 }
 
@@ -63,24 +63,28 @@ func (p *Pacemaker) findReason(in Input) Reason {
 		return ReasonSilent
 	case in.Now >= lateAt:
 		return ReasonLate
-	case !p.allowsEarlyTimeout():
+	case p.hasEarlyTimeoutBudget() && p.isAtSilentSite(view.Leader):
+		return ReasonSiteSilent // Congestion would not silence one site only.
+	case !p.hasEarlyTimeoutBudget() || p.isOverloaded():
 		return ReasonNone
-	case in.IsProposalOutdated && p.hasMissedQuorum(in.Now):
-		return ReasonOutdated
-	case p.isAtSilentSite(view.Leader):
-		return ReasonSiteSilent
+	case p.hasMissedQuorum(in):
+		return ReasonNoQuorum
 	case p.isSlowBeforeSeal(in.Now):
 		return ReasonSlow
 	}
 	return view.reported
 }
 
-// allowsEarlyTimeout is the budget. Under overload every leader looks slow, and a view change takes as long as
-// a block. Once the budget is spent, all validators spare the same views, so wrong verdicts cannot end them all.
-func (p *Pacemaker) allowsEarlyTimeout() bool {
-	isOverloaded := p.view.isCongested || p.history.measuredScale >= p.tuning.OverloadScale
+// hasEarlyTimeoutBudget is false in the same views at all validators that have spent it, so that
+// wrong verdicts cannot end every view.
+func (p *Pacemaker) hasEarlyTimeoutBudget() bool {
 	isSpared := uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
-	return !isOverloaded && (p.history.earlyTimeoutCount < p.tuning.MaxEarlyTimeouts || !isSpared)
+	return p.history.earlyTimeoutCount < p.tuning.MaxEarlyTimeouts || !isSpared
+}
+
+// isOverloaded reports whether every leader would look slow, and a view change take as long as a block.
+func (p *Pacemaker) isOverloaded() bool {
+	return p.view.isCongested || p.history.measuredScale >= p.tuning.OverloadScale
 }
 
 // isSlowBeforeSeal reports whether the leader is slow or suspended, while another could still seal as early.
@@ -97,8 +101,13 @@ func (p *Pacemaker) isSlowBeforeSeal(now time.Duration) bool {
 	return p.assessLeader(view.Leader) == peers.Slow
 }
 
-// hasMissedQuorum reports whether signatures are overdue by the unscaled limit.
-func (p *Pacemaker) hasMissedQuorum(now time.Duration) bool {
+// hasMissedQuorum ignores the scale that an outage has left. Once the block is executed, each step is
+// one round of signatures, and view changes have measured those.
+func (p *Pacemaker) hasMissedQuorum(in Input) bool {
 	idleFrom, _ := p.getTimerStarts()
-	return now >= idleFrom+p.tuning.IdleLimit+2*p.detector.TypicalRoundTrip()
+	silence := in.Now - idleFrom - 2*p.detector.TypicalRoundTrip()
+	if in.IsProposalOutdated {
+		return silence >= p.tuning.IdleLimit
+	}
+	return in.IsProposalExecuted && float64(silence) >= p.tuning.OverloadScale*float64(p.tuning.IdleLimit)
 }

@@ -18,7 +18,7 @@ type siteCheck struct {
 // checkLeaderSite adds the check's probes and timer to actions, and sets history.silentSite.
 func (p *Pacemaker) checkLeaderSite(now time.Duration, actions *Actions) {
 	view, check, roundTrip := &p.view, &p.view.siteCheck, p.detector.TypicalRoundTrip()
-	if view.hasProposal || !p.detector.IsWideArea() || !p.allowsEarlyTimeout() {
+	if view.hasProposal || !p.detector.IsWideArea() || !p.hasEarlyTimeoutBudget() {
 		return
 	}
 	// The proposal is due at the seal, and all transfers of the slot would wait for the replacement.
