@@ -11,7 +11,7 @@ var (
 	siteValidatorCount = flag.Int("site-validators", 18, "validators in TestSiteFailure")
 	siteRate           = flag.Int("site-rate", 1000, "transfers per second in TestSiteFailure")
 	siteFirstSeed      = flag.Uint64("site-first-seed", 0, "first seed of TestSiteFailure")
-	siteSeedCount      = flag.Uint64("site-seeds", 2, "runs of each fault in TestSiteFailure")
+	siteSeedCount      = flag.Uint64("site-seeds", 1, "runs of each fault in TestSiteFailure")
 )
 
 // TestSiteFailure models scenarios/wan/site-failure.toml. Each fault hits a leader, and

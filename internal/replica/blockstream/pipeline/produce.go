@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -27,6 +28,7 @@ type production struct {
 	offerers types.Bitmap
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
+	sealAt     time.Duration
 
 	availability                *availability
 	reportTimer, heartbeatTimer *loop.Trigger
@@ -49,8 +51,8 @@ type production struct {
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
 	current := &production{
-		parentView: prologue.Parent.LastLink().View(),
-		isFull:     p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+		parentView: prologue.Parent.LastLink().View(), sealAt: sealAt,
+		isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
 	}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
@@ -106,17 +108,32 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 	}
 	// Probes and their answers are a third of a leader's messages, so it sends none that come too late.
 	if !p.peers.IsCongested() || sealDelay > p.tuning.SealProbeMargin {
-		p.peers.ProbeValidators()
+		p.probeValidators(current)
 	}
 	// The last batches have no time for repairs, so their trees need fresh probes.
 	if delay := sealDelay - p.tuning.SealProbeMargin - 4*p.peers.TypicalPropagation(); delay > 0 {
 		runAfter(delay, func() {
 			if !p.peers.IsCongested() {
-				p.peers.ProbeValidators()
+				p.probeValidators(current)
 			}
 		})
 	}
 	runAfter(sealDelay, func() { current.isDue, current.isSealDue = true, true })
+}
+
+// probeValidators spreads the probes of a large set over HeartbeatInterval, the largest validators first. In one
+// burst they would delay the segments and each other, and the leader would take its own queue for congestion.
+func (p *Pipeline) probeValidators(current *production) {
+	const minChunkSize, maxChunkCount = 16, 16
+	byStake, delay := p.peers.ListByStake(), time.Duration(0)
+	for chunk := range slices.Chunk(byStake, max(len(byStake)/maxChunkCount+1, minChunkSize)) {
+		p.ctx.After(delay, func() {
+			if p.production == current && !current.isSealed {
+				p.peers.Probe(chunk...)
+			}
+		})
+		delay += p.tuning.HeartbeatInterval / maxChunkCount
+	}
 }
 
 func (p *Pipeline) publishSegment(payload []byte, shape broadcast.Shape) {
@@ -176,7 +193,9 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	})
 	current.waitingBytes = p.batches.CountOrderableBytes()
 	if mayRequestReports {
-		next.Announced, next.NeedsReport = current.availability.BuildRequest()
+		// The rest of an allowance then lasts until the seal.
+		isSealNear := current.sealAt-p.ctx.Elapsed() < p.tuning.OrderInterval
+		next.Announced, next.NeedsReport = current.availability.BuildRequest(isSealNear)
 	}
 	if len(ordered) > 0 {
 		current.batchCount += len(ordered)
