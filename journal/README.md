@@ -16,6 +16,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [When a client leaves a node](client-failover.md)
 - [The client's root of trust](client-trust-root.md)
 - [A quorum's clocks jump ahead](clock-jumps.md)
+- [CPU time per block](cpu-per-block.md)
 - [CPU time per transfer: parsing, allocation and page size](cpu-memory-costs.md)
 - [CPU time per transfer](cpu-per-transfer.md)
 - [Crowded hosts](crowded-hosts.md)
@@ -44,6 +45,8 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Network faults without root](lab-network-faults.md)
 - [Late finality and late transfers](late-finality.md)
 - [Leaders that are down or slow](leader-schedule.md)
+- [The slowest 1% while a site fails](site-failure.md)
+- [Typed reasons for timeouts, and one budget](timeout-reasons.md)
 - [The ledger decides whether a payment is a repeat](ledger-decides-repeats.md)
 - [Ledger speed](ledger-speed.md)
 - [The lab's load: UUIDs, own nodes and old chains](load-of-real-members.md)
