@@ -37,7 +37,7 @@ Time from the slot's end to finality, with the failure 20 ms before the seal. Si
 | --- | --- | --- |
 | A quarter slot of silence, then 150 ms for permits, then 150 ms for the block | 887 | 1,311 and 1,358 |
 | Heartbeats every 80 ms from the seal on, and a limit of 205 ms (a2f5fb9c) | 590 | 856 |
-| Probes of three other validators at the leader's site (kept) | SITEALIVE | SITEDEAD |
+| Probes of three other validators at the leader's site (kept) | 617 and 752 | not run |
 
 Both new rows include three changes that were not timed alone. The timeout also goes to the first leader that has answered. An open probe counts as silence in the next
 view. A leader that has seen no proposal builds its block during the wait for permits, which saves 150 ms by construction.

@@ -88,17 +88,12 @@ func (a *availability) nameBatch(batch *batchpool.Batch) *namedBatch {
 }
 
 // BuildRequest returns the Announced and NeedsReport of the next part. At a low load it asks for nothing.
-// The answers of all validators would delay the seal if isSealNear, so a sender must then have used more.
-func (a *availability) BuildRequest(isSealNear bool) (announced []broadcast.Key, needsReport bool) {
+func (a *availability) BuildRequest() (announced []broadcast.Key, needsReport bool) {
 	for ; a.publishedCount < len(a.announced); a.publishedCount++ {
 		announced = append(announced, a.announced[a.publishedCount].key)
 	}
 	for sender, sizeBytes := range a.unreportedBytes {
-		thresholdBytes := a.limits.GetAllowanceBytes(sender) / requestDivisor
-		if isSealNear {
-			thresholdBytes *= requestDivisor - 1
-		}
-		needsReport = needsReport || sizeBytes > thresholdBytes
+		needsReport = needsReport || requestDivisor*sizeBytes > a.limits.GetAllowanceBytes(sender)
 	}
 	return announced, needsReport || a.openCount > 0
 }

@@ -48,7 +48,7 @@ func checkOrdered(t *testing.T, actual []byte, expected ...byte) {
 func TestLowLoadNeedsNoReports(t *testing.T) {
 	a := newTestAvailability(1, 1, 1, 1)
 	checkOrdered(t, a.orderBatches(1, 0, 2), 0, 1)
-	if announced, needsReport := a.BuildRequest(false); len(announced) > 0 || needsReport {
+	if announced, needsReport := a.BuildRequest(); len(announced) > 0 || needsReport {
 		t.Errorf("BuildRequest returned %v and %t, expected no request", announced, needsReport)
 	}
 }
@@ -57,7 +57,7 @@ func TestBatchBeyondTheAllowanceWaitsForAQuorum(t *testing.T) {
 	a := newTestAvailability(1, 1, 1, 1)
 	checkOrdered(t, a.orderBatches(1, 0, 8), 0, 1, 2, 3, 4, 5)
 	checkOrdered(t, a.orderBatches(2, 0, 1), 0)
-	if announced, needsReport := a.BuildRequest(false); len(announced) != 2 || !needsReport || !a.IsAwaitingReports() {
+	if announced, needsReport := a.BuildRequest(); len(announced) != 2 || !needsReport || !a.IsAwaitingReports() {
 		t.Fatalf("BuildRequest returned %v and %t, expected a request for two batches", announced, needsReport)
 	}
 	// A repeat, the leader's other instance and an observer add no stake.

@@ -28,7 +28,6 @@ type production struct {
 	offerers types.Bitmap
 	// parentView is the view of the parent's last certificate.
 	parentView types.View
-	sealAt     time.Duration
 
 	availability                *availability
 	reportTimer, heartbeatTimer *loop.Trigger
@@ -51,8 +50,8 @@ type production struct {
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
 	current := &production{
-		parentView: prologue.Parent.LastLink().View(), sealAt: sealAt,
-		isFull: p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+		parentView: prologue.Parent.LastLink().View(),
+		isFull:     p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
 	}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
@@ -193,9 +192,7 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	})
 	current.waitingBytes = p.batches.CountOrderableBytes()
 	if mayRequestReports {
-		// The rest of an allowance then lasts until the seal.
-		isSealNear := current.sealAt-p.ctx.Elapsed() < p.tuning.OrderInterval
-		next.Announced, next.NeedsReport = current.availability.BuildRequest(isSealNear)
+		next.Announced, next.NeedsReport = current.availability.BuildRequest()
 	}
 	if len(ordered) > 0 {
 		current.batchCount += len(ordered)
