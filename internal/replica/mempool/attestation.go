@@ -23,6 +23,8 @@ const (
 	isolationTransaction
 )
 
+func (i isolation) canMixMembers() bool { return i == isolationNone || i == isolationArchive }
+
 // bundleKey is equal for the transactions that one attestation can cover.
 type bundleKey struct {
 	needsKeeper bool
@@ -87,7 +89,7 @@ func (p *Pool) selectBundleKeys(entries []*entry) (getKey func(*entry) bundleKey
 		switch {
 		case !registry.NeedsKeeper(&next.transaction.RawTransaction):
 			return bundleKey{}
-		case next.isolation <= isolationArchive && isMixed[next.transaction.MemberName]:
+		case next.isolation.canMixMembers() && isMixed[next.transaction.MemberName]:
 			return bundleKey{needsKeeper: true}
 		}
 		return bundleKey{needsKeeper: true, member: next.transaction.MemberName}
