@@ -33,6 +33,8 @@ type DigestStore struct {
 	Outage Outage
 	// Delay is added to each job of the lanes that call the store.
 	Delay time.Duration
+	// delayEndsAt, unless zero, ends Delay also for the jobs that are queued by then.
+	delayEndsAt time.Duration
 
 	isPersistent bool
 	digests      map[types.IncarnationID]types.Hash
@@ -43,6 +45,14 @@ type DigestStore struct {
 
 func newDigestStore(isPersistent bool) *DigestStore {
 	return &DigestStore{isPersistent: isPersistent, digests: map[types.IncarnationID]types.Hash{}}
+}
+
+// getDelay returns the Delay of a job that starts at startAt.
+func (s *DigestStore) getDelay(startAt time.Duration) time.Duration {
+	if s.delayEndsAt > 0 && startAt >= s.delayEndsAt {
+		return 0
+	}
+	return s.Delay
 }
 
 // isFaulty is false for a nil store.

@@ -50,7 +50,7 @@ func (s *scenario) failStores(h *Host) {
 		switch store := h.getStore(); {
 		case store.isFaulty():
 		case kind == 0:
-			store.Delay = s.drawDuration(drawElement(s.random, Slot/20, 3*Slot/2))
+			store.Delay, store.delayEndsAt = s.drawDuration(drawElement(s.random, Slot/20, 3*Slot/2)), s.faultsEndAt
 			s.recordEvent("store_slow", h, store.Delay)
 			s.scheduleRepair(func() { store.Delay = 0 })
 		case kind == 1:

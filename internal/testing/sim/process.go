@@ -173,7 +173,8 @@ func (p *process) Run(lane loop.Lane, work, done func()) {
 		return
 	}
 	times.workAt = max(times.workAt, c.Elapsed()) + c.drawDelay(c.config.JobDuration+p.host.ExtraDelay/4)
-	if delay := p.host.getStore().Delay; delay > 0 && (lane == loop.LaneDisk || lane == loop.LaneDigestStore) {
+	usesStore := lane == loop.LaneDisk || lane == loop.LaneDigestStore
+	if delay := p.host.getStore().getDelay(times.workAt); delay > 0 && usesStore {
 		times.workAt += delay
 		p.storeDelayEndsAt = max(p.storeDelayEndsAt, times.workAt)
 	}
