@@ -27,6 +27,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Which excuses of the checks are right](excuses-of-the-simulator.md)
 - [The explorer, and what the runbook drills found](explorer.md)
 - [The reproductions of the recovery bugs under version 5](fencing-reproductions.md)
+- [Random seeds under version 5: their cost and their finds](fencing-seeds.md)
 - [Verifying incarnations](fencing-verification.md)
 - [Finding a fork](fork-detection.md)
 - [What a successor takes from the discarded blocks](fork-recovery.md)

@@ -72,14 +72,10 @@ Treating a primary that only relays reach as impaired was tried, and reverted: i
 ## Seeds
 
 `TestRandomFaults` ran 27,600 seeds (30000 to 57599) after the switch, on builds that gained the last fixes on the way. None had a fork, a conflicting permit or a penalty of a correct validator.
-Seven missed a deadline: three by errors of the harness, one by the leader's count and one by [failed snapshot sources](snapshot-beside-replay.md#when-all-sources-fail), all fixed, and two of those below. About 20,000 seeds ran on earlier builds.
+Seven missed a deadline: three by errors of the harness, one by the leader's count and one by [failed snapshot sources](snapshot-beside-replay.md#when-all-sources-fail), all fixed, and two that stayed open. About 20,000 seeds ran on earlier builds.
 Any change of a message changes the draws, so these are described rather than numbered.
 
-| Still open | Seen | Cause |
-| --- | --- | --- |
-| After a full turnover, a validator does not copy old IDs within 40 slots, although a third of the stake has them | Twice in 39,000 | Not traced. `lacksAvailableIDs` may expect too much under version 5. |
-| The target of 4 slots is missed, within the promised 8 | Once in 27,600, and rarely under version 4 | After four failed views, leaders alternate with a mass restart, which a silent Byzantine candidate fails. |
-| `TestRandomForks` expects a report that nobody can make | Once in 400 | The only two hosts that had finalized one branch were both restored. The check must excuse that. |
+Three finds stayed open then. [fencing-seeds.md](fencing-seeds.md) has their causes, and the later seeds.
 
 ## A mutant that the switch left alive
 

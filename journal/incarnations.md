@@ -68,3 +68,37 @@ it probably had no peer by then. Its reads are `behind` by the age of its block,
 
 That exemption is gone, and every start needs the heights of a quorum. It had added no liveness, since each row of the liveness table needs a connected quorum anyway. No test depended on it.
 The alternative, to return to `recovering` on a proof of later blocks, would have left the same wrong state on a node without peers.
+
+## Where the time goes after a power cut
+
+Both scenarios ran with 128 real processes on 6 cores, which is as crowded as 640 on 32, with debug logs. Each figure is one run.
+
+| Build | Stores | Longest gap with a quorum | After the total cut |
+| --- | --- | --- | --- |
+| dd5dcd45, full mesh | tmpfs | 1.08 slots | 3.4 s until all have started, 0.6 s until the confirmation, 1.2 s for its block |
+| Sparse mesh | tmpfs | 1.12 slots | 3.5 s, 0.8 s and 1.0 s |
+| Sparse mesh | Persistent | 1.05 slots | 3.4 s, 0.5 s to skip a destroyed leader, and about 1.2 s for the block |
+
+No view waited for a timer. A leader that is down or still syncing is skipped as soon as a quorum runs, and the empty first view of the new era takes 0.2 s. So this size does not reproduce the two misses at 640, and
+what grows faster than the processes is the full mesh's handshakes. That is an inference. One avoidable wait does depend on the load: the slot for a leader without a possible permit was scaled like the other limits,
+and a node's own lag triples those. [Two seeds](fencing-seeds.md) showed it at 8 s and 12 s. It now grows only with the limit on silence, which is a quarter of it.
+
+With 68 real validators on 4 cores, `640/failover-pairs.toml` and `640/second-hosts.toml` passed once each with shortened faults. The longest of 15 takeovers took 6.2 s. Cold second hosts of 60% of the stake caused
+no fork and no penalty, and took over within 3.6 s.
+
+## Catching up by an estimate
+
+Without a full mesh, a process estimates from about 48 neighbors whether a quorum has its height. The simulator's case of persistent stores, with 70% of 640 validators back, then took 7.3 s for the 200 largest and over 8 s for all.
+At 128 and 200 validators it took 1 to 2 s. Eight of 576 processes had large neighbors among the destroyed, estimated 47%, and did not vote. Registered stake was 49.5% without them.
+The lesson: when a permit needs nearly everyone, a test that errs for 1% of the nodes fails every time.
+
+| Option | Verdict |
+| --- | --- |
+| Exempt registered processes again | Restored ones are needed too. |
+| Accept a third | A site that is cut off holds about a third, so its restarted nodes would be `active` half of the time. |
+| Such a process dials all validators | During a slow common start every process is in that state. |
+| The leader vouches for its exact count | A new message, which one Byzantine leader could abuse. |
+| **Accept a third once a later view ends by timeouts** | A cut-off minority cannot produce a timeout certificate. No new message or dial. |
+| **Leave out neighbors that are larger than every unobserved validator** | A waiting node dials the largest first, which had hardly changed its estimate. |
+
+The last two were measured only together. The two cases at 640 now take 1.1 s each, and the trace shows the eight voting from the first view change on. In 18 clusters of 48 to 96 validators with 6 to 12 neighbors, the mean time to finality fell from 2.2 to 1.6 s, and the worst stayed at 6.8 s.

@@ -1,0 +1,68 @@
+# Random seeds under version 5: their cost and their finds
+
+The goal is 100,000 seeds of `TestRandomFaults` without a violation. [The first 27,600](fencing-verification.md#seeds) left three finds open, and took 1.3 core-seconds each.
+
+## The cost of a seed
+
+The guess was files, fsyncs or set-up. All files are in memory already, and all starts of replicas take 3%. A seed is about 55,000 events, 900,000 allocations and 200 MB, and its profile is flat.
+
+| Part of 100 seeds | Share |
+| --- | --- |
+| Allocation, spread over everything | 22% |
+| Ed25519 | 13% |
+| The history index's flushes, merges and scrubs | 12% |
+| The consensus engine's steps | 12% |
+| Copies in the memory file system, with backups | 6% |
+| The scheduler's heap | 4% |
+
+| Attempt | Gain | Kept |
+| --- | --- | --- |
+| A table writer's buffer that grows, a heap without interfaces, and no allocation in `IsRegistered` | 20 seeds took 7.5, 9.1 and 9.2 core-seconds, against 9.6, 9.4 and 9.1, alternately: about 8%, within the noise. The messages are the same. | Yes |
+| Profile-guided optimization | None beyond that: 8.1, 9.2 and 8.6 | No: each build would need a profile. |
+| `GOGC` of 200, 400 and 2,000, a fixed heap of 300 MB, and `MADV_FREE` | From 16% slower to 7% faster than 800, one run each | No |
+| Huge pages for the heap | 12% slower, one run | No |
+| A stand-in or a shared cache for Ed25519 | At most 13%; not built | It needs a hook in the product's verifier. |
+
+So a seed did not become several times cheaper, and it cannot without replacing the storage or the ingress, in which seeds keep finding bugs. The machine matters more: the same seeds took 0.45 core-seconds
+when it was quiet and 1.1 when it was busy. 100,000 seeds need 12 to 30 core-hours.
+
+The whole package once grew to 22 GB, because `GOGC=800` also multiplies the live data of parallel scripts. Its tests now have a soft limit of 10 GiB.
+
+## The three open finds
+
+| Find | Wrong | Fix |
+| --- | --- | --- |
+| After four failed views, leaders alternate with a mass restart, which a silent Byzantine candidate fails. | The system | The thresholds of a majority also complete a mass restart. The safety argument uses only thresholds, never the name of the kind. Leaders now alternate only if marked standbys, which do not sign it, are present. |
+| After a full turnover, a validator does not copy old IDs that a third of the stake has. | The check | A node that is no archive node copies its member's IDs only from a majority of the archive nodes, as documented, and a turnover can stop those. The two seeds were lost, and a search of about 900 core-seconds found no other. A script reproduces that false alarm, so this is the likely cause. |
+| `TestRandomForks` expects a report after both hosts of one branch were restored. | The check | It needs a report while two correct hosts have finalized conflicting blocks since their last restores, or any has halted. A script tests both sides of that boundary. |
+
+## Later finds
+
+Seeds now send secondary IDs, and check that exactly the settled transfers use them. No seed had a fork, a conflicting permit, a false penalty or a payment that applied twice.
+
+| Commit | Seed | Missed | Wrong | Cause and fix |
+| --- | --- | --- | --- | --- |
+| dd5dcd45 | 101003 | A transfer is refused | The system | Transfers that were pending at the upgrade filled the quota until they expired. The pool drops them. |
+| dd5dcd45, 6430e819 | 103757, 110745 | 4 slots | The system | Validators joined a view whose leader had given up, and waited 8 s and 12 s for it, because an outage had scaled the wait for a permit. |
+| 6430e819 | 110558 | 4 slots | The system | The first of the three open finds. |
+| 8d08e727 | 113802 | 4 slots | The system | Silent Byzantine validators failed two ordinary views beside a connected candidate. Leaders now propose a majority permit after one. Always proposing it would let one false candidate make every collector ask all validators. |
+| 8d08e727 | 112861 | A transfer is refused | The check | It forgot a pending transfer when its keeper was only stopped. |
+| 8d08e727 | 114113 | 4 slots | The check | Power failed 0.8 ms after a restored node had registered, so it kept its rollback marker and refused a confirmation that the check counted. |
+| 9d979830 | 115010 | A transfer's wait | The check | A false confirmation counted from the start of the run. |
+| A branch | 6130 | Catching up | The check | A standby counted as connected to its own key while it was cut off from the primary. |
+| A branch | 500770 | Catching up | The check | A slow store charged its delay when a job was queued, so a lane stayed blocked for 98 s after the fault had ended. |
+| 2649bbe7 | 300074 | 4 slots | Version 4 | Its recovery skipped two views, at limits that an outage had raised. It stays, as part of the known issue on late finality. |
+
+## Seeds that ran
+
+| Commit | Seeds between | Ran | Failed |
+| --- | --- | --- | --- |
+| 6430e819 | 110000 and 112399 | 2,400 | 2 |
+| 8d08e727 | 112400 and 114799 | 2,400 | 3 |
+| 9d979830 | 114800 and 117199 | 2,400 | 1 |
+| ac7e1104 | 117200 and 119599 | 2,400 | 0 |
+
+That is 9,600 seeds on changing builds, and not the 100,000 of one build that the goal needs. The runs had only the cores that other work left idle. A further run on dd5dcd45 from 100000 was stopped after
+over 3,700 seeds. `TestRandomForks` passed 800 seeds from 2000, none of which needed the new exemption, and `TestRandomSparseFaults` 50 from 3000.
+
+Every variant of the design is a mutant in `fencing.toml`, and each failed its test in one run of the table.
