@@ -28,7 +28,7 @@ func (r *Replica) BuildDialPlan() wire.DialPlan {
 		r.requestConnections()
 	}
 	if plan.IsSparse = !demand.NeedsAll(); plan.IsSparse {
-		plan.Needed = demand.ListRequested()
+		plan.Needed, plan.Surveyed = demand.ListNodes()
 	}
 	// The missing peers may have transport keys that only later blocks list.
 	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.IsSyncing() || !r.Peers.IsQuorumResponsive())
@@ -50,10 +50,11 @@ func (r *Replica) requestConnections() {
 	}
 	demand.Request(slices.Concat(r.Peers.ListHubs(), registry.ListActingArchiveNodes())...)
 	demand.Request(slices.Concat(r.Peers.ListNeededLandmarks(), r.Pool.ListNeededDisseminators())...)
-	if byStake, count := r.Peers.ListByStake(), r.advanceWidening(); count > len(byStake) {
-		demand.RequestAll()
-	} else {
-		demand.Request(byStake[:count]...)
+	byStake, count := r.Peers.ListByStake(), r.advanceWidening()
+	if demand.Survey(byStake[:min(count, len(byStake))]...); count > len(byStake) {
+		for _, node := range registry.Nodes() {
+			demand.Survey(node.ID)
+		}
 	}
 }
 
@@ -67,7 +68,7 @@ type widening struct {
 	credit, updatedAt time.Duration
 }
 
-// advanceWidening returns how many of the largest validators the node needs because it waits.
+// advanceWidening returns how many of the largest validators the node surveys because it waits.
 func (r *Replica) advanceWidening() int {
 	state, values, now := &r.widening, r.Context.Tuning(), r.Context.Elapsed()
 	if height := r.Chain.Registry().Height; height != state.height {

@@ -75,6 +75,7 @@ type dialer struct {
 	targetsByNode                   map[types.NodeID][]*dialTarget
 	plan                            wire.DialPlan
 	recoveryUntil, nextBackgroundAt time.Time
+	nextSurveyAt                    time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
@@ -133,7 +134,7 @@ func (d *dialer) handleConnectionChange(c *connection) {
 		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
 			target.attemptCount, target.hasFailed = 0, false
 		}
-		if d.isNeededLocked(target) {
+		if d.isNeededLocked(target) || d.plan.IsSurveyed(target.peer.Node) {
 			notifyChannel(d.wakeup)
 		}
 	}
@@ -159,12 +160,13 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 	defer d.mutex.Unlock()
 	delay, backgroundDelay := selfRecheckInterval, d.getBackgroundDelayLocked(now)
 	var oldestFailed *dialTarget
+	var unneeded []*dialTarget
 	for _, target := range d.targets {
 		if target.isDialing || target.isConnected {
 			continue
 		}
 		if !d.isNeededLocked(target) {
-			target.attemptCount = 0
+			unneeded = append(unneeded, target)
 			continue
 		}
 		backoff := max(target.nextDialAt.Sub(now), 0)
@@ -185,7 +187,31 @@ func (d *dialer) startDueDials(now time.Time) time.Duration {
 		d.nextBackgroundAt = now.Add(backgroundDialInterval)
 		d.startDialLocked(oldestFailed, now)
 	}
-	return delay
+	return min(delay, d.startSurveyDialsLocked(unneeded, now))
+}
+
+// startSurveyDialsLocked takes the unconnected targets that are not needed, and returns the delay until the next pass.
+// It leaves each with eager attempts, in case it becomes needed.
+func (d *dialer) startSurveyDialsLocked(targets []*dialTarget, now time.Time) time.Duration {
+	var oldestFailed *dialTarget
+	for _, target := range targets {
+		switch {
+		case !d.plan.IsSurveyed(target.peer.Node):
+			target.attemptCount = 0
+		case target.attemptCount == 0:
+			d.startDialLocked(target, now)
+		default:
+			target.attemptCount, oldestFailed = 1, selectOlder(oldestFailed, target)
+		}
+	}
+	if oldestFailed == nil {
+		return selfRecheckInterval
+	}
+	if !now.Before(d.nextSurveyAt) {
+		d.nextSurveyAt = now.Add(wire.SurveyRetryInterval)
+		d.startDialLocked(oldestFailed, now)
+	}
+	return d.nextSurveyAt.Sub(now)
 }
 
 // isNeededLocked includes a node whose connection is open but may be dead, because the replica would keep using that.

@@ -35,6 +35,22 @@ func TestBackgroundDialRateDoesNotDependOnPeerCount(t *testing.T) {
 	}
 }
 
+func TestFailedSurveysAreRepeatedAtOneRate(t *testing.T) {
+	t.Parallel()
+	entries, startedAt, n := listDeadEntries(200), time.Now(), startNode(t, 0, refuseDials)
+	plan := wire.DialPlan{IsSparse: true}
+	for _, entry := range entries {
+		plan.Surveyed = append(plan.Surveyed, entry.Node)
+	}
+	n.SetDialPlan(plan)
+	n.SetDirectory(entries)
+	countRetries := func() int { return int(n.Stats().DialCount) - len(entries) }
+	n.waitUntil("retries", func() bool { return countRetries() >= 2 })
+	if retryCount, limit := countRetries(), 1+int(time.Since(startedAt)/wire.SurveyRetryInterval); retryCount > limit {
+		t.Errorf("dead peers got %d retries, expected at most %d", retryCount, limit)
+	}
+}
+
 func TestUrgentNodeIsDialedBeforeOlderBackgroundDials(t *testing.T) {
 	acceptor := startNode(t, 1)
 	acceptor.allowNodes(0)

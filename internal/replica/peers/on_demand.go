@@ -27,14 +27,14 @@ func (t *Table) IsSparse() bool { return t.Demand.IsSparse() }
 func (t *Table) RequestAll() (isDialing bool) {
 	t.Demand.RequestAll()
 	return slices.ContainsFunc(t.byStake, func(node types.NodeID) bool {
-		return !t.isConnected(node) && !t.Demand.WasNeededFor(node, t.ctx.Slot)
+		return !t.isConnected(node) && !t.Demand.WasRequestedFor(node, t.ctx.Slot)
 	})
 }
 
 // AfterDial requests node, and calls callback once it is connected or its dial is overdue. That may be at once.
 func (t *Table) AfterDial(node types.NodeID, callback func()) {
 	const pollsPerSlot = 64
-	if t.Demand.Request(node); t.isConnected(node) || t.Demand.WasNeededFor(node, t.getProbeTimeout()) {
+	if t.Demand.Request(node); t.isConnected(node) || t.Demand.WasRequestedFor(node, t.getProbeTimeout()) {
 		callback()
 	} else {
 		t.ctx.After(t.ctx.Slot/pollsPerSlot, func() { t.AfterDial(node, callback) })

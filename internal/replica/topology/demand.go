@@ -21,6 +21,8 @@ type Demand struct {
 	ctx    *loop.Context
 	graph  *Graph
 	leases map[types.NodeID]lease
+	// surveys has the leases of Survey.
+	surveys map[types.NodeID]lease
 	// all is the lease of RequestAll.
 	all lease
 	// OnGrowth, unless nil, is called when a request starts a lease.
@@ -29,7 +31,10 @@ type Demand struct {
 
 // NewDemand returns a demand with an empty, complete graph.
 func NewDemand(ctx *loop.Context) *Demand {
-	return &Demand{ctx: ctx, graph: NewGraph(types.Hash{}, nil, 0), leases: map[types.NodeID]lease{}}
+	return &Demand{
+		ctx: ctx, graph: NewGraph(types.Hash{}, nil, 0),
+		leases: map[types.NodeID]lease{}, surveys: map[types.NodeID]lease{},
+	}
 }
 
 // SetValidators selects the graph for set under rules.
@@ -52,9 +57,17 @@ func (d *Demand) IsSparse() bool { return !d.graph.IsComplete() }
 
 // Request keeps the node connected to each of nodes for tuning.Topology.LeaseDuration.
 func (d *Demand) Request(nodes ...types.NodeID) {
+	d.renewLeases(d.leases, nodes)
+}
+
+// Survey is Request for nodes that the node only wants to observe. A failed dial is rarely repeated,
+// so that the end of an outage starts no handshakes with all of them.
+func (d *Demand) Survey(nodes ...types.NodeID) { d.renewLeases(d.surveys, nodes) }
+
+func (d *Demand) renewLeases(leases map[types.NodeID]lease, nodes []types.NodeID) {
 	if d.IsSparse() {
 		for _, node := range nodes {
-			d.leases[node] = d.renewLease(d.leases[node])
+			leases[node] = d.renewLease(leases[node])
 		}
 	}
 }
@@ -85,11 +98,13 @@ func (d *Demand) IsNeeded(node types.NodeID) bool { return d.WasNeededFor(node, 
 
 // WasNeededFor reports whether node has been needed for at least duration. With a complete graph, it always has.
 func (d *Demand) WasNeededFor(node types.NodeID, duration time.Duration) bool {
-	if !d.IsSparse() {
-		return true
-	}
+	return d.WasRequestedFor(node, duration) || d.surveys[node].hasLasted(duration, d.ctx.Elapsed())
+}
+
+// WasRequestedFor is WasNeededFor without surveys.
+func (d *Demand) WasRequestedFor(node types.NodeID, duration time.Duration) bool {
 	now := d.ctx.Elapsed()
-	return d.all.hasLasted(duration, now) || d.leases[node].hasLasted(duration, now)
+	return !d.IsSparse() || d.all.hasLasted(duration, now) || d.leases[node].hasLasted(duration, now)
 }
 
 // ListNotNeededFor returns those of validators for which WasNeededFor is false.
@@ -99,17 +114,22 @@ func (d *Demand) ListNotNeededFor(validators types.Bitmap, duration time.Duratio
 		return nil
 	}
 	var needed types.Bitmap
-	for node, held := range d.leases {
-		if validators.Has(node) && held.hasLasted(duration, now) {
-			needed.Add(node)
+	for _, leases := range []map[types.NodeID]lease{d.leases, d.surveys} {
+		for node, held := range leases {
+			if validators.Has(node) && held.hasLasted(duration, now) {
+				needed.Add(node)
+			}
 		}
 	}
 	return validators.Subtract(needed)
 }
 
-// ListRequested returns the nodes that Request has named lately, by ascending ID.
-func (d *Demand) ListRequested() []types.NodeID {
+// ListNodes returns the nodes that Request and Survey have named lately, by ascending ID.
+func (d *Demand) ListNodes() (requested, surveyed []types.NodeID) {
 	now := d.ctx.Elapsed()
-	maps.DeleteFunc(d.leases, func(_ types.NodeID, held lease) bool { return now >= held.expiresAt })
-	return slices.Sorted(maps.Keys(d.leases))
+	listNodes := func(leases map[types.NodeID]lease) []types.NodeID {
+		maps.DeleteFunc(leases, func(_ types.NodeID, held lease) bool { return now >= held.expiresAt })
+		return slices.Sorted(maps.Keys(leases))
+	}
+	return listNodes(d.leases), listNodes(d.surveys)
 }

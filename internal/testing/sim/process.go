@@ -23,6 +23,7 @@ const dataDirectory = "data"
 
 // process is one run of a replica on a host. It implements loop.Env.
 type process struct {
+	dials     dialState
 	cluster   *Cluster
 	host      *Host
 	peer      wire.Peer
