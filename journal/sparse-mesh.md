@@ -63,6 +63,21 @@ With 200 ms per hop, 100 validators and the graph's trees, `TestValidatorsReceiv
 
 ## Comparison
 
+`scenarios/640/power-cut-with-absent.toml` on an idle 32-core machine, three alternating runs. The full mesh is 41068a23, which has staged dials. The sparse one is that commit with e4cd83a7 and 0568fe38.
+
+| Figure | Full mesh | Sparse |
+| --- | --- | --- |
+| Launch, s | 98, 94, 95 | 9, 8, 11 |
+| Longest gap with a possible permit, slots; the limit is 4 | 3.59, 3.06, **4.30** | 2.15, 2.43, 3.99 |
+| From a quorum's return to finality, slots | 3.59, 3.06, 4.30 | 1.62, 1.23, 2.69 |
+| Longest recovery of a node, slots | 7.98, 7.47, 8.96 | 6.08, 5.67, 6.21 |
+| p99 over both outages, s | 31.7, 31.2, 39.0 | 28.3, 30.1, 31.4 |
+| CPU time of a run, with its launch, s | 6,219, 5,998, 6,335 | 4,592, 4,610, 4,696 |
+| Mean peers of a node: after the launch; at the end | 622; 638 | 105 to 108; 222 to 247 |
+
+The failing run of the full mesh waited 169 s for its host's cores. The steady state takes 55 to 65% of the cores in both designs, so the mesh's cost was in its handshakes alone.
+The count of peers rises for 64 slots, because each past leader stays connected that long. That is about 77,000 connections instead of 204,480.
+
 In the simulator, on three sites with 80 ms and 0.5% loss; one run each. The simulator charges nothing for a handshake.
 
 | Case | Full mesh | Sparse |
@@ -82,9 +97,25 @@ The probable cause is that attestations are never relayed.
 
 - **A wait was shown only after a stall of 2 slots,** so that an estimate could raise no false alarm. That delayed the confirmation after a total reboot by 5 s. An old tip now suffices.
   The node also polled for the operator's request only twice per slot, after it had published the offer at the previous poll. It now polls eight times per slot while it waits.
+- **The dials of a waiting node rebuilt the storm.** During the outage of the 200 largest, the others dialed exactly those, and one answer made all retries eager. That was found by reading the code, after the mean count of peers
+  had risen from 89 to about 150 at their return, where one run had its gap of 3.99 slots. Such dials are now a survey, of which one failed dial is repeated per second. That change was not timed.
 - **A request to an unconnected keeper failed at once,** and suspended that keeper. It now waits for the dial.
 - **Any block can change who is absent,** and with that the leader of the very next view. Nodes also dial who would lead then. This was found by reading, and no run showed its cost.
 - **Random runs of 24 validators failed on links of 2 Mbit/s.** With only floods of stray votes and restarts, 12 of 30 seeds failed, and 13 of 30 with a full mesh. Those links were drawn for 7 validators, so these runs have four times the rate.
+
+## Other scenarios
+
+With 96 validators, a degree of 20, 4 hubs and 150 transfers/s on 6 cores, one run each of these files of `scenarios/640/` passed. `random-faults` ran for 208 of its 608 s.
+
+| File | Longest gap with a quorum, slots | Longest takeover, s |
+| --- | --- | --- |
+| `failover-pairs` | 1.26 | 9.0 |
+| `second-hosts` | 1.93 | 4.1 |
+| `partitions` | 3.15 | |
+| `random-faults` | 1.78 | |
+| `fork` | 1.19 | |
+
+A leader probed a paused primary only at its next tick, because the standby's notice precedes its new role. It now probes at that role. In 40 simulated takeovers the median fell from 6.1 to 6.0 s, and the longest from 8.4 to 7.0 s.
 
 ## Open
 
