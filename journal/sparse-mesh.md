@@ -115,6 +115,8 @@ With 96 validators, a degree of 20, 4 hubs and 150 transfers/s on 6 cores, one r
 | `random-faults` | 1.78 | |
 | `fork` | 1.19 | |
 
+72 idle validators of 5a69bec9 upgraded in six groups, 14 s apart, and finalized at least 7 blocks in each interval. Connections that were no longer needed closed 64 slots after the switch, at the cost of no view.
+
 A leader probed a paused primary only at its next tick, because the standby's notice precedes its new role. It now probes at that role. In 40 simulated takeovers the median fell from 6.1 to 6.0 s, and the longest from 8.4 to 7.0 s.
 
 ## Open
