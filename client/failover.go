@@ -42,9 +42,9 @@ type endpoint struct {
 	probe   probeCache
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
-	// answeredAt is the time of the node's last response, and admittedAt that of the last
-	// submission that it has not refused whole. Each is nil before the first.
-	answeredAt, admittedAt atomic.Pointer[time.Time]
+	// answeredAt is the time of the node's last response, refusedAt that of its last problem overloaded, and
+	// admittedAt that of the last submission that it has not refused whole. Each is nil before the first.
+	answeredAt, refusedAt, admittedAt atomic.Pointer[time.Time]
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
 	ancestorHashes sync.Map
 }
@@ -95,13 +95,15 @@ func newRetryBudget(genesis *types.Genesis) *retrybudget.Budget {
 
 // retry is retryWithBudget for a call that is not a submission.
 func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
-	return c.retryWithBudget(ctx, c.readBudget, try)
+	return c.retryWithBudget(ctx, c.readBudget, 1, try)
 }
 
 // retryWithBudget calls try on one node after another until it succeeds, fails
 // permanently or ctx ends. The first pass over several nodes skips those that
-// are not ready.
-func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget, try func(*attempt) error) error {
+// are not ready. cost is what one attempt counts in budget.
+func (c *Client) retryWithBudget(
+	ctx context.Context, budget *retrybudget.Budget, cost float64, try func(*attempt) error,
+) error {
 	nodeCount, index := len(c.endpoints), c.selectFirstNode()
 	startedAt, credit := time.Now(), failedRetriesPerSuccess
 	var lastErr error
@@ -116,7 +118,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {
-			budget.RecordSuccess(credit)
+			budget.RecordSuccess(credit * cost)
 			return nil
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
@@ -159,7 +161,7 @@ func (c *Client) retryWithBudget(ctx context.Context, budget *retrybudget.Budget
 			waitBackoff(ctx, retryDelay)
 		}
 		if wasRefused {
-			budget.Wait(ctx, 1)
+			budget.Wait(ctx, cost)
 			// A retry that succeeds returns its cost, so a backlog drains as fast as the nodes take it.
 			credit = 1 + failedRetriesPerSuccess
 		}
@@ -201,8 +203,13 @@ func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) i
 	if behind, isBehind := errors.AsType[*behindError](err); isBehind {
 		nextIndex = behind.aheadIndex
 	}
-	// Moving all new requests from a node that still takes some would overload the next one.
-	if GetCode(err) == CodeOverloaded && hasHappenedWithin(&failed.admittedAt, failbackInterval) {
+	isOverloaded := GetCode(err) == CodeOverloaded
+	if isOverloaded {
+		failed.refusedAt.Store(new(time.Now()))
+	}
+	// Moving all new requests from an overloaded node that still takes some would overload the next one.
+	if (isOverloaded || errors.Is(err, ErrPending)) && hasHappenedWithin(&failed.refusedAt, failbackInterval) &&
+		hasHappenedWithin(&failed.admittedAt, failbackInterval) {
 		return nextIndex
 	}
 	c.failbackCheckedAt.Store(new(time.Now()))

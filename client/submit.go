@@ -116,7 +116,7 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration, finished chan<- *outgoing) error {
 	var refusalErr error
 	retryCount := 0
-	err := c.retryWithBudget(ctx, c.submitBudget, func(current *attempt) (err error) {
+	err := c.retryWithBudget(ctx, c.submitBudget, computeRetryCost(unfinished), func(current *attempt) (err error) {
 		sent, sentAt := unfinished, time.Now()
 		var completed []*outgoing
 		defer func() {
@@ -155,6 +155,16 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		*transaction.result = transaction.describeResult()
 	}
 	return cmp.Or(err, refusalErr)
+}
+
+// computeRetryCost keeps the successes of small requests from paying for as many retries of large ones.
+func computeRetryCost(transactions []*outgoing) float64 {
+	const bytesPerCost, maxCost = 2 << 10, retryBurst / maxConcurrentChunks
+	sizeBytes := 0
+	for _, transaction := range transactions {
+		sizeBytes += len(transaction.raw.Bytes)
+	}
+	return min(max(float64(sizeBytes)/bytesPerCost, 1), maxCost)
 }
 
 // describeResult returns the result so far, with the status unknown if no node has answered.

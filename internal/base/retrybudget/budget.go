@@ -67,6 +67,15 @@ func (b *Budget) Wait(ctx context.Context, cost float64) {
 	}
 }
 
+// Charge deducts cost without waiting. It takes the balance no lower than -config.Burst.
+func (b *Budget) Charge(cost float64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.waitedAt = time.Now()
+	b.releaseWaiters()
+	b.balance = max(b.balance-cost, min(b.balance, -b.config.Burst))
+}
+
 // RecordSuccess adds credit to the budget.
 func (b *Budget) RecordSuccess(credit float64) {
 	b.mutex.Lock()

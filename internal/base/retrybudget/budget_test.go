@@ -69,3 +69,14 @@ func TestFullQueueReleasesTheOldestWaiters(t *testing.T) {
 		f.checkPassedCount(17)
 	})
 }
+
+func TestChargeDelaysWaitersByAtMostOneBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.Charge(1000)
+		time.Sleep(9 * time.Second)
+		f.checkPassedCount(10)
+		time.Sleep(4 * time.Second)
+		f.checkPassedCount(13)
+	})
+}

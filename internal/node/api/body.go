@@ -175,6 +175,7 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 		err = s.writeJSON(w, response)
 	}
 	if err != nil {
+		body.exchange.isSmallAnswer = apitypes.GetCode(err) == apitypes.CodeOverloaded
 		s.writeProblem(w, err)
 	}
 }

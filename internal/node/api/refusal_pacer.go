@@ -54,6 +54,7 @@ func (p refusalPacer) paceAnswer(
 		if attempt.isRetry {
 			p.retries.Wait(ctx, cost)
 		} else {
+			p.retries.Charge(cost)
 			p.firstAttempts.Wait(ctx, cost)
 		}
 	} else if submitted, isSubmitted := response.(*apitypes.SubmitResponse); isSubmitted {
