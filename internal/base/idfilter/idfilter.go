@@ -16,19 +16,17 @@ func FindPending[K Digest, V any](pending map[K]V, ids []K) iter.Seq2[int, V] {
 	return New(pending).FindAll(ids)
 }
 
-// Filter searches several lists for the keys of one map. Most IDs of a block came through
-// other nodes. One word per 2 to 4 keys fits in the CPU cache, and spares those the map lookup.
+// Filter searches several lists for the keys of one map.
 type Filter[K Digest, V any] struct {
 	pending map[K]V
-	words   []uint64
+	bits    Bits
 }
 
 // New returns the filter of pending, to which no key may be added afterwards.
 func New[K Digest, V any](pending map[K]V) Filter[K, V] {
-	filter := Filter[K, V]{pending: pending, words: make([]uint64, 1<<bits.Len(uint(len(pending)/4)))}
+	filter := Filter[K, V]{pending: pending, bits: NewBits(len(pending))}
 	for digest := range pending {
-		word, mask := locateBit(filter.words, digest)
-		*word |= mask
+		filter.bits.Add(digest)
 	}
 	return filter
 }
@@ -37,7 +35,7 @@ func New[K Digest, V any](pending map[K]V) Filter[K, V] {
 func (f Filter[K, V]) FindAll(ids []K) iter.Seq2[int, V] {
 	return func(yield func(int, V) bool) {
 		for index := range ids {
-			if word, mask := locateBit(f.words, ids[index]); *word&mask == 0 {
+			if !f.bits.MayContain(ids[index]) {
 				continue
 			}
 			if value, isPending := f.pending[ids[index]]; isPending && !yield(index, value) {
@@ -45,6 +43,25 @@ func (f Filter[K, V]) FindAll(ids []K) iter.Seq2[int, V] {
 			}
 		}
 	}
+}
+
+// Bits is a Bloom filter with one bit per key. Most IDs of a block came through other
+// nodes. One word per 2 to 4 keys fits in the CPU cache, and spares those a lookup.
+type Bits []uint64
+
+// NewBits returns an empty filter for keyCount keys.
+func NewBits(keyCount int) Bits { return make(Bits, 1<<bits.Len(uint(keyCount/4))) }
+
+// Add sets the bit of digest.
+func (b Bits) Add(digest [16]byte) {
+	word, mask := locateBit(b, digest)
+	*word |= mask
+}
+
+// MayContain reports true for each added digest, and for a few others.
+func (b Bits) MayContain(digest [16]byte) bool {
+	word, mask := locateBit(b, digest)
+	return *word&mask != 0
 }
 
 func locateBit(filter []uint64, digest [16]byte) (word *uint64, mask uint64) {

@@ -10,12 +10,15 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/base/idfilter"
 )
 
 const (
 	minSlotCount = 16
 	// prefetchCount keys have their cache misses outstanding together.
 	prefetchCount = 64
+	// A search for minKeysPerEntry times the table's keys is faster with a filter.
+	minKeysPerEntry = 8
 )
 
 // Digest is a key whose bytes are uniformly random.
@@ -134,6 +137,9 @@ func (t *Table[K, V]) Prefetch(keyCount int, getKey func(index int) K) {
 
 // FindAll yields the index and the value of each of keys that the table has. The loop body may delete keys.
 func (t *Table[K, V]) FindAll(keys []K) iter.Seq2[int, *V] {
+	if 0 < t.count && t.count*minKeysPerEntry <= len(keys) && len(t.slots) <= len(keys) {
+		return t.findWithFilter(keys)
+	}
 	return func(yield func(int, *V) bool) {
 		addresses, firstIndex := make(cacheline.Addresses, 0, prefetchCount), 0
 		for chunk := range slices.Chunk(keys, prefetchCount) {
@@ -154,6 +160,23 @@ func (t *Table[K, V]) FindAll(keys []K) iter.Seq2[int, *V] {
 				}
 			}
 			firstIndex += len(chunk)
+		}
+	}
+}
+
+func (t *Table[K, V]) findWithFilter(keys []K) iter.Seq2[int, *V] {
+	return func(yield func(int, *V) bool) {
+		filter := idfilter.NewBits(t.count)
+		for key := range t.All() {
+			filter.Add(key)
+		}
+		for index := range keys {
+			if !filter.MayContain(keys[index]) {
+				continue
+			}
+			if value := t.Get(keys[index]); value != nil && !yield(index, value) {
+				return
+			}
 		}
 	}
 }

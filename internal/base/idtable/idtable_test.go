@@ -104,3 +104,21 @@ func BenchmarkSlot(b *testing.B) {
 		})
 	}
 }
+
+func TestFindAllFindsTheKeysOfSmallAndLargeTables(t *testing.T) {
+	keys := listDigests(4096)
+	for _, step := range []int{1, 7, 8, 100, 4096} {
+		var table Table[digest, int]
+		for index := 0; index < len(keys); index += step {
+			table.Set(keys[index], &index)
+		}
+		for index, value := range table.FindAll(keys) {
+			if table.Delete(keys[index]); *value != index {
+				t.Fatalf("step %d: key %d has value %d", step, index, *value)
+			}
+		}
+		if table.Len() != 0 {
+			t.Errorf("step %d: FindAll missed %d keys", step, table.Len())
+		}
+	}
+}
