@@ -75,8 +75,9 @@ func TestInvalidItemProofRequestIsRefused(t *testing.T) {
 		"heights=6&indexes=0":     http.StatusBadRequest,
 		"heights=1&indexes=3":     http.StatusServiceUnavailable,
 	} {
-		response := testnet.Must(http.Get(node.URL + "/v1/blocks/5/item-proof?" + query))
-		apitest.AssertEqual(t, "status of "+query, response.StatusCode, expected)
+		response, err := http.Get(node.URL + "/v1/blocks/5/item-proof?" + query)
+		testnet.Must(0, err)
 		testnet.Must(0, response.Body.Close())
+		apitest.AssertEqual(t, "status of "+query, response.StatusCode, expected)
 	}
 }

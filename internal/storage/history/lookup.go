@@ -50,6 +50,8 @@ func (x *Index) FindMemberOutcomes(
 	if err == nil {
 		positions, err = x.verifyCandidates(ctx, ids, matches.candidates)
 	}
+	// A block that the store has begun to fetch again since the search is missing, and no longer pruned.
+	matches.coverage.PrunedHeight = min(matches.coverage.PrunedHeight, x.source.PrunedHeight())
 	return positions, matches.coverage, err
 }
 
