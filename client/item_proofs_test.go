@@ -75,7 +75,7 @@ func TestInvalidItemProofRequestIsRefused(t *testing.T) {
 		"heights=6&indexes=0":     http.StatusBadRequest,
 		"heights=1&indexes=3":     http.StatusServiceUnavailable,
 	} {
-		response, err := http.Get(node.URL + "/v1/blocks/5/item-proof?" + query)
+		response, err := http.Get(node.URL + "/v1/blocks/5/item-proof?" + query) //nolint:bodyclose // It is closed below.
 		testnet.Must(0, err)
 		testnet.Must(0, response.Body.Close())
 		apitest.AssertEqual(t, "status of "+query, response.StatusCode, expected)

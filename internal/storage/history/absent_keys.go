@@ -17,6 +17,13 @@ type absentKeys struct {
 	entries []absentKey
 }
 
+// ForgetAbsentIDs makes the next search of each ID read all runs, so that a measurement can repeat a first search.
+func (x *idSearcher) ForgetAbsentIDs() {
+	x.absent.mutex.Lock()
+	defer x.absent.mutex.Unlock()
+	clear(x.absent.entries)
+}
+
 // findHeights returns, for each of keys, a height through which it is known to be unused, or 0. scope is 0 for
 // a search of all members' IDs, and otherwise the key of the member to which the search is limited.
 func (a *absentKeys) findHeights(keys []uint64, scope uint64) []uint64 {

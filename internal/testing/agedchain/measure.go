@@ -164,6 +164,7 @@ func (s *subject) timeOperation(timed operation) (Timing, error) {
 }
 
 func (s *subject) timeSample(timed sample, isCold bool) (_ time.Duration, err error) {
+	s.index.ForgetAbsentIDs()
 	if timed.setup != nil {
 		err = timed.setup()
 	}
