@@ -55,7 +55,8 @@ type Config struct {
 	// RootCAs replaces the system's certificate authorities.
 	RootCAs *x509.CertPool
 	// AttemptTimeout bounds one request to one node, besides its wait for
-	// finality, and the silence of a stream. The default is 15 s.
+	// finality, and the silence of a stream. The default is 15 s. It is
+	// tripled while the node answers other requests almost that late.
 	AttemptTimeout time.Duration
 	// IdleTimeout is the time without progress after which the caller cancels a call, if it does. Like a
 	// deadline of the context, it limits the wait for the proof of an old balance to half of that time.

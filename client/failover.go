@@ -45,6 +45,8 @@ type endpoint struct {
 	// answeredAt is the time of the node's last response, refusedAt that of its last problem overloaded, and
 	// admittedAt that of the last submission that it has not refused whole. Each is nil before the first.
 	answeredAt, refusedAt, admittedAt atomic.Pointer[time.Time]
+	// answeredLateAt is the time of the last response that took more than half of Config.AttemptTimeout, or nil.
+	answeredLateAt atomic.Pointer[time.Time]
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
 	ancestorHashes sync.Map
 }

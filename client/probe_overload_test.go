@@ -46,3 +46,42 @@ func TestNodeThatAnswersOtherRequestsIsNotSilent(t *testing.T) {
 		})
 	}
 }
+
+// delayingTransport answers each request after the duration in its query.
+type delayingTransport struct{}
+
+func (delayingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	delay, err := time.ParseDuration(request.URL.RawQuery)
+	select {
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	case <-time.After(delay):
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+	}
+}
+
+func TestAttemptTimeoutGrowsOnlyWhileOtherAnswersAreLate(t *testing.T) {
+	for otherDelay, expected := range map[string]time.Duration{
+		"1s": defaultAttemptTimeout, "10s": maxQueuedTimeouts * defaultAttemptTimeout,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{URLs: []string{"http://127.0.0.1:1"}, Transport: delayingTransport{}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			sendRequest := func(delay string) error {
+				_, err := c.fetchBytes(t.Context(), &attempt{endpoint: c.endpoints[0]}, request{path: "/?" + delay})
+				return err
+			}
+			for index := range 60 {
+				defer time.AfterFunc(time.Duration(index)*time.Second, func() { _ = sendRequest(otherDelay) }).Stop()
+			}
+			start := time.Now()
+			err = sendRequest("1h")
+			if elapsed := time.Since(start); !errors.Is(err, errAttemptTimeout) || (elapsed-expected).Abs() > time.Second {
+				t.Errorf("beside answers after %s, the error is %v after %v, expected a timeout after %v",
+					otherDelay, err, elapsed, expected)
+			}
+		})
+	}
+}

@@ -67,7 +67,10 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 		return err
 	}
 	defer response.Body.Close()
-	current.answeredAt.Store(new(time.Now()))
+	now := time.Now()
+	if current.answeredAt.Store(&now); monitor.measureSilence() > c.config.AttemptTimeout/2+r.wait {
+		current.answeredLateAt.Store(&now)
+	}
 	monitor.body = response.Body
 	if err := c.checkNetwork(ctx, current.endpoint, r, response); err != nil {
 		return err

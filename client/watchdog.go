@@ -8,6 +8,10 @@ import (
 	"time"
 )
 
+// maxQueuedTimeouts bounds the wait for a node that answers other requests late, because they queue. If all
+// requests in that queue timed out, the node would process each of them several times and never catch up.
+const maxQueuedTimeouts = 3
+
 // watchdog cancels a request that makes no progress or whose node is silent.
 type watchdog struct {
 	body io.Reader
@@ -38,10 +42,13 @@ func (c *Client) startWatchdog(current *attempt, timeout time.Duration, cancel c
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(firstDelay, func() {
 		switch silence := w.measureSilence(); {
-		case silence >= timeout:
+		case silence >= timeout && (silence >= maxQueuedTimeouts*timeout ||
+			!hasHappenedWithin(&node.answeredLateAt, c.config.AttemptTimeout/2)):
 			cancel(errAttemptTimeout)
 		case silence < firstDelay:
 			w.scheduleCheck(firstDelay - silence)
+		case !isProbed:
+			w.scheduleCheck(probeInterval)
 		default:
 			if err := c.checkNode(node); err != nil {
 				cancel(err)
