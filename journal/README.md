@@ -5,6 +5,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 ## Design decisions and measurements
 
 - [One node under many clients](api-load.md)
+- [The cost of one request](api-request-cost.md)
 - [An archive that completes itself](archive-repair.md)
 - [Backup and restore as commands](backup-and-restore.md)
 - [Block store: one journal on the voting path](block-store.md)
@@ -40,8 +41,10 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [IDs that outlive their blocks, and the archive](ids-and-archive.md)
 - [Registered incarnations](incarnations.md)
 - [Restores that no rule can detect](indistinguishable-restores.md)
+- [Ingress: cost per transfer, and more cores](ingress-cost.md)
 - [Statuses that stay true](ingress-statuses.md)
 - [Keepers attest old IDs](keepers.md)
+- [The cost of the lab's load](lab-load-cost.md)
 - [Load that can be split and still checked](lab-load.md)
 - [Network faults without root](lab-network-faults.md)
 - [Late finality and late transfers](late-finality.md)
@@ -55,6 +58,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Keeping a faulty minority from choosing leaders and timers](minority-influence.md)
 - [Who may add stake](new-stake.md)
 - [Outdated nodes and clients](outdated-nodes-and-clients.md)
+- [The backlog of a burst](overload-backlog.md)
 - [Overload, floods and halts](overload.md)
 - [Packed batches: columns instead of a posting per item](packed-batches.md)
 - [Partitions among 640 validators](partitions-at-scale.md)
