@@ -118,9 +118,12 @@ With 96 validators, a degree of 20, 4 hubs and 150 transfers/s on 6 cores, one r
 72 idle validators of 5a69bec9 upgraded in six groups, 14 s apart, and finalized at least 7 blocks in each interval. Connections that were no longer needed closed 64 slots after the switch, at the cost of no view.
 
 A leader probed a paused primary only at its next tick, because the standby's notice precedes its new role. It now probes at that role. In 40 simulated takeovers the median fell from 6.1 to 6.0 s, and the longest from 8.4 to 7.0 s.
+A second run of `failover-pairs`, with this and later changes, had a longest takeover of 6.8 s and a gap of 1.93 slots.
+
+2,500 seeds of `TestRandomFaults`, a third of them with a degree of 2, had one failure, in a full mesh, from the simulator's slow digest store. 260 seeds of `TestRandomSparseFaults` and 40 of `TestRandomSparseForks` passed.
 
 ## Open
 
-- One random run of about 300 lost finality on links of 2 Mbit/s after a partition, while most messages were repairs. It was not traced. With such links, partitions, bursts and restarts, 40 seeds passed in each design.
+- Of about 250 further sparse seeds, with the links of 7 validators, four failed. One of them lost finality on links of 2 Mbit/s after a partition, while most messages were repairs. It was not traced. With such links, partitions, bursts and restarts, 40 seeds passed in each design.
 - The nodes of a returning site choose one owner per piece of a block among their connected peers. They now have different lists, so more copies cross between sites.
 - A node of version 4 dials all peers at once again. A common restart of a large network is slower until it has upgraded.
