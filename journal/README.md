@@ -11,6 +11,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Block store: one journal on the voting path](block-store.md)
 - [BLS verification](bls-verification.md)
 - [Checking a history in bounded memory](bounded-history-check.md)
+- [The long runs of bounded history](bounded-history-runs.md)
 - [Tree or erasure-coded broadcast](broadcast.md)
 - [The highest rate on 160 one-core validators](capacity-160.md)
 - [An independent checker](checker.md)
@@ -43,6 +44,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Restores that no rule can detect](indistinguishable-restores.md)
 - [Ingress: cost per transfer, and more cores](ingress-cost.md)
 - [Statuses that stay true](ingress-statuses.md)
+- [One proof for the entries of many blocks](item-proofs.md)
 - [Keepers attest old IDs](keepers.md)
 - [The cost of the lab's load](lab-load-cost.md)
 - [Load that can be split and still checked](lab-load.md)
@@ -69,6 +71,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Peer mesh](peer-mesh.md)
 - [Permits and recovery](permits-and-recovery.md)
 - [Protocol versions](protocol-versions.md)
+- [Old headers and votes are left to the archive nodes](pruned-headers.md)
 - [The head count lost finalized blocks](recovery-head-count.md)
 - [The limit on registrations](registration-rate.md)
 - [Relay searches multiplied the work of a common restart](relay-searches-during-slow-dials.md)

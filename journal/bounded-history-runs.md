@@ -1,0 +1,66 @@
+# The long runs of bounded history
+
+[Keepers](keepers.md), [archive nodes](archive-nodes.md) and [the ID index](id-index-two-reads.md) had passed the simulator and short scenarios. These are their first long runs with real
+processes. The machine was busy, and a run had about four hyperthreads. Unless the text says otherwise, a figure is of one run.
+
+## Lost archive nodes
+
+`long/lost-archives.toml` passed twice. It settled 720,000 transfers and sent 7,213 old IDs again. None was paid twice, and no slot was missed. p99 was 1.79 s, and 1.30 s
+with [pruned headers](pruned-headers.md). The scenario has no archive node that lies; the simulator has.
+
+Other runs found three bugs.
+
+- **A page of IDs blocked an archive node.** It read up to 4,096 blocks from a slow object store, one after another. It outlasted every timeout, and its retries blocked all reads of
+  pruned history. Pages now have their own lane and concurrent reads, and a request whose sender has given up is refused. All archive nodes must end a page at the same block, so the
+  requester adapts the size.
+- **A node reported an ID as pruned while it was fetching that block again.** It now answers `history_incomplete`, which a client retries.
+- **An instance attested an archive before it knew whether it was the standby of its pair.** The test had checked only after the roles were settled.
+
+## Restored and erased validators
+
+In `long/old-backups.toml`, 90% of the stake starts from backups that lack 3 million transfers. Finality stalled for 22 s.
+The intact node had been killed before it wrote its due snapshot. The next one was due only after further blocks, which needed the votes of the restored nodes.
+
+A node now writes a snapshot at its start if the schedule shows that it missed one. It takes the state before the tip, because only that has a root in a final block.
+The stall fell to 12.4 s, and was 22 s on crowded cores. The lab's usual waits of four slots and one minute of backfill still failed. The key `expect_download` sets eight slots, the
+promised 16 s, and 15 minutes. The scenario was not run again with it.
+
+Backfill from a single source reached 0.3 to 1 MB/s per node. Staying with the source that had last answered gained nothing (12.9 against 13.4 s), and concentrated the load. It was not committed.
+
+`long/erased-stake.toml` erases 40% of the stake, with two archive nodes, at 4,000 transfers/s on links of 25 Mbit/s. All 1.8 million transfers settled, and none of 4,147 old IDs was paid twice.
+
+| Member | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Longest gap, s | 27.7 | 27.6 | 27.8 | 29.5 | 27.8 | 29.5 | 27.9 | 27.6 |
+
+The members differ by one slot at most. But **the gap misses the deadline of 16 s**: the snapshot takes 15 s, and the blocks after it 11 to 15 s. In a shorter variant the gap was
+18 s, with the links about 75% full.
+
+## A billion earlier IDs
+
+`long/billion-ids.toml` has 8 validators in three sites, at 4,000 transfers/s. The index files were evicted from the page cache every second, and a cgroup limited each ordinary node to 3,000 IOPS.
+With 8 members, each has 125 million IDs. With 640, each has 1.6 million, whose filters fit in memory.
+
+| | 8 members, new chain | 8 members, a billion IDs | 640, new chain | 640, a billion IDs |
+| --- | --- | --- | --- | --- |
+| p99, s | 2.36 | 2.45 | 2.80 | 2.41 |
+| p99 with a site down, s | 2.36 | 2.42 | 2.59 | 2.34 |
+| An ordinary node's CPU time per transfer, µs | 31 | **45** | 31 | 25 |
+| Its reads of the disk per second | | 900 | | 0 |
+
+The clients of the lost site had 2.46 against 2.43 s with 8 members. With 640, the archive nodes made 3,000 to 4,000 reads per second, and 4,000 to 5,000 while the site was down. Their CPU time
+rose by 20%. The better figures of the old chain show the noise. So p99 holds, and the cost holds for a small member. A member with an eighth of all IDs pays for two uncached reads per own ID.
+
+A node searched each ID twice, as the ingress node and as the keeper. A cache of 4 MiB now remembers through which height a key was absent. The first version of that
+made `measure-history` report no reads, since it repeats each search.
+
+## Ten years
+
+A small member's node computed to 1.3 TB at 10,000 transfers/s, mostly the entries of its own statements. The archive nodes have those too. So the node keeps them within a quarter of its disk,
+and drops the oldest. That gives 0.61 TB on a disk of 1 TB. [storage.md](../docs/storage.md) has the table.
+
+## What remains
+
+- An archive node reads all blocks to list one member's IDs.
+- A successor's inherited IDs are not in the shards.
+- A lookup refuses all its IDs if one is pruned, so `pay` bisects. Nodes of earlier releases would need that code in any case.
