@@ -126,6 +126,7 @@ func (p *Pool) hasManyUnchecked() bool {
 
 // getCollectionDelay gives a few transactions half of the time that remains until the last message of
 // the slot, since each message costs every validator an attestation. The other half is for a retry.
+// With several sites they get a third, because a cut of the site would strand them.
 func (p *Pool) getCollectionDelay(remaining time.Duration) time.Duration {
 	if !p.hasFewUnchecked() || !p.turn.GetNextRules().HasKeepers {
 		return p.tuning.CollectionDelay
@@ -133,7 +134,20 @@ func (p *Pool) getCollectionDelay(remaining time.Duration) time.Duration {
 	if remaining < 0 && remaining > -p.ctx.Slot/4 {
 		remaining += p.ctx.Slot // The next view has yet to start.
 	}
+	if p.peers.IsWideArea() {
+		remaining = min(remaining, p.ctx.Slot) * 2 / 3
+	}
 	return max(min(remaining, p.ctx.Slot)/2, p.tuning.CollectionDelay)
+}
+
+// isFirstFailover reports whether added is the first transaction in a while that needs another keeper. Its
+// member's site may have failed, so finding keepers that answer can take several attempts.
+func (p *Pool) isFirstFailover(added *Transaction) bool {
+	if p.turn.Schedule == nil || !p.turn.GetNextRules().HasKeepers {
+		return false
+	}
+	isFirst := p.peers.IsWideArea() && p.keepers.EstimateDelay() == 0
+	return isFirst && p.turn.Registry().NeedsKeeper(&added.RawTransaction) && !p.keepers.CanAttestLocally(added.MemberName)
 }
 
 // takeUnsent returns the next transaction to forward, or nil.

@@ -115,7 +115,7 @@ func (p *Pool) AddPrepared(transactions []*Transaction, checkedHeight uint64) []
 			refusals[index] = p.addEntry(&entry{transaction: transaction, addedAt: now}, limitBytes)
 		}
 	}
-	if p.hasManyUnchecked() {
+	if p.hasManyUnchecked() || (len(transactions) > 0 && p.isFirstFailover(transactions[0])) {
 		p.sendTimer.RunSoon()
 	} else if !isScheduled || hadFew != p.hasFewUnchecked() {
 		p.scheduleForwarding()

@@ -11,8 +11,9 @@ import (
 // siteCheck asks other validators at the site of a leader whose next message is overdue. A busy leader and a
 // failed one look alike, but their sites do not. So this verdict can come much earlier than the limit on silence.
 type siteCheck struct {
-	isStarted bool
-	targets   []types.NodeID
+	// dueAt is zero until the targets are probed.
+	dueAt   time.Duration
+	targets []types.NodeID
 }
 
 // checkLeaderSite adds the check's probes and timer to actions, and sets history.silentSite.
@@ -23,18 +24,20 @@ func (p *Pacemaker) checkLeaderSite(now time.Duration, actions *Actions) {
 	}
 	// The proposal is due at the seal, and all transfers of the slot would wait for the replacement.
 	startsAt := min(p.getProbeTime(), max(view.progressAt, view.SealAt)+roundTrip/2+p.tuning.SiteCheckMargin)
-	if !check.isStarted && now < startsAt {
+	if check.dueAt == 0 && now < startsAt {
 		actions.AdvanceBy = min(actions.AdvanceBy, startsAt)
 		return
 	}
-	if !check.isStarted {
-		*check = siteCheck{isStarted: true, targets: p.detector.SampleSite(view.Leader, p.tuning.SiteCheckCount)}
+	if check.dueAt == 0 {
+		check.targets, check.dueAt = p.detector.SampleSite(view.Leader, p.tuning.SiteCheckCount), now+p.getAnswerLimit()
 		actions.Probes = append(actions.Probes, check.targets...)
-		actions.AdvanceBy = min(actions.AdvanceBy, now+p.getAnswerLimit())
+	}
+	if now < check.dueAt {
+		actions.AdvanceBy = min(actions.AdvanceBy, check.dueAt)
 		return
 	}
-	mayAnswer := func(node types.NodeID) bool { return p.detector.GetSilence(node) < p.getAnswerLimit() }
-	if len(check.targets) > 0 && !slices.ContainsFunc(check.targets, mayAnswer) {
+	hasAnswered := func(node types.NodeID) bool { return p.detector.GetSilence(node) == 0 }
+	if len(check.targets) > 0 && !slices.ContainsFunc(check.targets, hasAnswered) {
 		p.history.silentSite, _ = p.detector.GetLandmark(view.Leader)
 	}
 }
