@@ -58,7 +58,8 @@ func (c *Client) checkNode(node *endpoint) error {
 	defer node.probe.mutex.Unlock()
 	if time.Now().After(node.probe.validUntil) {
 		validity, verdict := c.probeNode(node)
-		node.probe.validUntil, node.probe.verdict = time.Now().Add(min(max(validity, probeInterval/2), maxProbeInterval)), verdict
+		validity = min(max(validity, probeInterval/2), maxProbeInterval)
+		node.probe.validUntil, node.probe.verdict = time.Now().Add(validity), verdict
 	}
 	return node.probe.verdict
 }

@@ -22,8 +22,8 @@ func startStalledNode(t *testing.T, height, peerHeight uint64) (*httptest.Server
 	})
 }
 
-func startHoldingNode(t *testing.T, editStatus func(*client.Status)) (server *httptest.Server, submissionCount *atomic.Int32) {
-	submissionCount = new(atomic.Int32)
+func startHoldingNode(t *testing.T, editStatus func(*client.Status)) (*httptest.Server, *atomic.Int32) {
+	submissionCount := new(atomic.Int32)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) {
 		status := client.Status{IsReady: true, Time: time.Now()}
@@ -35,7 +35,7 @@ func startHoldingNode(t *testing.T, editStatus func(*client.Status)) (server *ht
 		_, _ = io.Copy(io.Discard, r.Body)
 		<-r.Context().Done()
 	})
-	server = httptest.NewUnstartedServer(mux)
+	server := httptest.NewUnstartedServer(mux)
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	t.Cleanup(server.Close)
@@ -65,7 +65,8 @@ func TestClientLeavesAnIsolatedNodeForOneThatIsNot(t *testing.T) {
 	first, _ := startHoldingNode(t, isolate)
 	second, secondSubmissionCount := startHoldingNode(t, isolate)
 	c := network.NewClient(client.Config{
-		URLs: []string{first.URL, second.URL, healthy.URL}, AttemptTimeout: time.Hour, Transport: first.Client().Transport,
+		URLs:           []string{first.URL, second.URL, healthy.URL},
+		AttemptTimeout: time.Hour, Transport: first.Client().Transport,
 	})
 	ctx := apitest.NewContext(t, apitest.Timeout)
 	apitest.AssertResults(t, testnet.Must(c.SubmitAndWait(ctx, network.SignTransfer(0, 1, "a", 1, 0))), "settled")

@@ -72,7 +72,8 @@ func TestLeaderIndexesVotesOfACollectionThatItRepeats(t *testing.T) {
 }
 
 func TestSmallValidatorEarnsItsRewardWithOneVote(t *testing.T) {
-	s := sim.NewScript(t, sim.Config{Stakes: slices.Concat([]uint64{9000, 9000}, slices.Repeat([]uint64{20}, 31), []uint64{10})})
+	stakes := slices.Concat([]uint64{9000, 9000}, slices.Repeat([]uint64{20}, 31), []uint64{10})
+	s := sim.NewScript(t, sim.Config{Stakes: stakes})
 	smallest, justifyingCount := s.Hosts[len(s.Hosts)-1], 0
 	s.WaitForBlocks(2, s.Hosts...)
 	s.Drop(func(m *sim.Message) bool {
@@ -87,7 +88,8 @@ func TestSmallValidatorEarnsItsRewardWithOneVote(t *testing.T) {
 	for range 4 {
 		s.WaitForBlocks(1, smallest)
 		registry := smallest.Replica().Chain.Registry()
-		if height := registry.Participation[smallest.Node].LastVoteHeight; height != registry.Height || justifyingCount > 0 {
+		height := registry.Participation[smallest.Node].LastVoteHeight
+		if height != registry.Height || justifyingCount > 0 {
 			t.Fatalf("block %d records a vote at height %d after %d votes for J, expected its own height and none",
 				registry.Height, height, justifyingCount)
 		}

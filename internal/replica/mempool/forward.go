@@ -147,7 +147,8 @@ func (p *Pool) isFirstFailover(added *Transaction) bool {
 		return false
 	}
 	isFirst := p.peers.IsWideArea() && p.keepers.EstimateDelay() == 0
-	return isFirst && p.turn.Registry().NeedsKeeper(&added.RawTransaction) && !p.keepers.CanAttestLocally(added.MemberName)
+	return isFirst && p.turn.Registry().NeedsKeeper(&added.RawTransaction) &&
+		!p.keepers.CanAttestLocally(added.MemberName)
 }
 
 // takeUnsent returns the next transaction to forward, or nil.

@@ -43,7 +43,9 @@ func (m *isolationMonitor) probeSample(count int) {
 		_, isConnected := m.peers.FindPreferred(node)
 		return !isConnected || m.peers.IsSameSite(node)
 	})
-	m.ctx.Random().Shuffle(len(remote), func(left, right int) { remote[left], remote[right] = remote[right], remote[left] })
+	m.ctx.Random().Shuffle(len(remote), func(left, right int) {
+		remote[left], remote[right] = remote[right], remote[left]
+	})
 	if index := slices.IndexFunc(remote, m.hasAnswered); index > 0 {
 		remote[0], remote[index] = remote[index], remote[0]
 	}

@@ -118,7 +118,11 @@ func (t *Table) SampleSite(node types.NodeID, count int) []types.NodeID {
 	if site == NoLandmark || site == t.landmark || t.IsSameSite(node) {
 		return nil
 	}
-	sample := t.listConnectedValidators(func(other *instance) bool { return other.landmark == site && other.peer.Node != node })
-	t.ctx.Random().Shuffle(len(sample), func(left, right int) { sample[left], sample[right] = sample[right], sample[left] })
+	sample := t.listConnectedValidators(func(other *instance) bool {
+		return other.landmark == site && other.peer.Node != node
+	})
+	t.ctx.Random().Shuffle(len(sample), func(left, right int) {
+		sample[left], sample[right] = sample[right], sample[left]
+	})
 	return sample[:min(len(sample), count)]
 }

@@ -70,12 +70,15 @@ func (r *PeakResult) FormatWaits(from, until time.Duration) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "finality after the slot: %v; %.1f%% missed a seal, submitted before it by: %v",
 		finalityDelays, 100*float64(len(missed))/float64(len(finalityDelays)), missedBy)
-	slices.SortFunc(missed, func(left, right *sample) int { return cmp.Compare(right.measureMiss(), left.measureMiss()) })
+	slices.SortFunc(missed, func(left, right *sample) int {
+		return cmp.Compare(right.measureMiss(), left.measureMiss())
+	})
 	// The ranks are spread over the slowest 1%.
 	step := max(len(finalityDelays)/100/slowestCount, 1)
 	for rank := 0; rank < min(len(missed), step*slowestCount); rank += step {
 		tracked := missed[rank]
-		fmt.Fprintf(&text, "\n  at %v to %v, missed by %d ms: forwarded after %d, published after %d, at a leader after %d",
+		fmt.Fprintf(&text,
+			"\n  at %v to %v, missed by %d ms: forwarded after %d, published after %d, at a leader after %d",
 			tracked.submittedAt.Round(time.Millisecond), tracked.ownHost, tracked.measureMiss().Milliseconds(),
 			tracked.stages.forwarded.Milliseconds(), tracked.stages.published.Milliseconds(),
 			tracked.stages.delivered.Milliseconds())

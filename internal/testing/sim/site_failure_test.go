@@ -26,7 +26,8 @@ func TestSiteFailure(t *testing.T) {
 					UsesLargeTransactions: true, UsesOwnNodes: true, Limits: Limits{CoreCount: *wanCoreCount},
 					Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
 					Fault:    fault, FailsLeader: true, FailureDelay: Slot*time.Duration(10-seed%10)/10 - Slot/100,
-					BaselineDuration: 12 * time.Second, FaultDuration: 11 * time.Second, RecoveryDuration: 12 * time.Second,
+					BaselineDuration: 12 * time.Second, FaultDuration: 11 * time.Second,
+					RecoveryDuration: 12 * time.Second,
 				})
 			})
 		}

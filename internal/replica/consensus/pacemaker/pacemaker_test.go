@@ -353,7 +353,8 @@ func TestOutdatedProposalGetsScaledLimitsOnlyInSomeViewsOrUnderCongestion(t *tes
 		turn := s.NewTurn(test.view)
 		turn.SealAt = slot
 		s.EnterView(0, turn)
-		s.history.scale, s.isCongested, s.history.earlyTimeoutCount = s.tuning.MaxScale, test.isCongested, s.tuning.MaxEarlyTimeouts
+		s.history.scale, s.history.earlyTimeoutCount = s.tuning.MaxScale, s.tuning.MaxEarlyTimeouts
+		s.isCongested = test.isCongested
 		s.RecordProposal(0, test.view)
 		isEarly := s.Advance(Input{Now: slot/2 - stepTime, IsProposalOutdated: test.isOutdated}).Sign
 		if hasTimedOut := s.Advance(Input{Now: slot / 2, IsProposalOutdated: test.isOutdated}).Sign; isEarly || hasTimedOut != test.expectTimeout {
@@ -418,7 +419,8 @@ func TestOutageDoesNotProlongTheWaitForSignatures(t *testing.T) {
 		s.history.scale = s.tuning.MaxScale
 		s.RecordProposal(0, s.view.View)
 		isEarly := s.Advance(Input{Now: 3*slot/4 - stepTime, IsProposalExecuted: isExecuted}).Sign
-		if hasTimedOut := s.Advance(Input{Now: 3 * slot / 4, IsProposalExecuted: isExecuted}).Sign; isEarly || hasTimedOut != isExecuted {
+		hasTimedOut := s.Advance(Input{Now: 3 * slot / 4, IsProposalExecuted: isExecuted}).Sign
+		if isEarly || hasTimedOut != isExecuted {
 			t.Errorf("executed %t: timed out before 3/4 slot: %t, and then: %t", isExecuted, isEarly, hasTimedOut)
 		}
 	}

@@ -23,7 +23,8 @@ type Second struct {
 type Seconds map[int]*Second
 
 func newSecond(summary *Summary) *Second {
-	second, step := &Second{ScheduledCount: summary.ScheduledCount, Latency: Histogram{}}, intervalResolution.Milliseconds()
+	second := &Second{ScheduledCount: summary.ScheduledCount, Latency: Histogram{}}
+	step := intervalResolution.Milliseconds()
 	for milliseconds, count := range summary.Latency {
 		second.Latency[(milliseconds+step-1)/step*step] += count
 	}

@@ -22,6 +22,6 @@ func TestWorstIntervalSlidesOverMergedShards(t *testing.T) {
 	}
 	merged[59].ScheduledCount += 30
 	if p99, firstSecond := merged.findWorstInterval(); !math.IsInf(float64(p99), 1) || firstSecond != 50 {
-		t.Errorf("with unfinished transfers, p99 is %v from second %d, expected infinity from second 50", p99, firstSecond)
+		t.Errorf("p99 is %v from second %d, expected infinity from second 50", p99, firstSecond)
 	}
 }
