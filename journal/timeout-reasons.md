@@ -26,6 +26,7 @@ That replaced the rule that halved the limits after a quick view change, the cou
   suspensions, or a scale of twice the measured one.
 - A seed then had a gap of 4.4 slots. An outage had left a scale near 8, and a Byzantine validator delayed its approval. The rule for outdated proposals became the general one: once
   the block is executed, a missing step ends the view after three quarters of a slot, within the budget.
+- The same seed failed again later. A view change also waits for the validators that time out last, so raised limits kept `measuredScale` high. A quick permit now lowers it.
 - The expected failure for late finality after an outage had stopped testing it. It rebooted all validators without persistent digest stores, which needs an operator in version 5. With
   such stores it passes. `TestLeaderThatFailsAfterAnOutageIsReplacedInTime` is new.
 - The expected failure for consecutive Byzantine leaders passed while the heartbeats existed. Its leaders now propose and withhold their permits, which no early reason shortens.

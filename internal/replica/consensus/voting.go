@@ -143,7 +143,7 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 	actions := e.voter.HandlePermit(e.buildVoterInput(), sender, resolved.proof)
 	// Any peer can reveal an earlier view's permit, which must not extend this view.
 	if actions.Sign != nil && (link.View() == e.turn.View || isFromCollector) {
-		e.pacemaker.RecordProgress(e.ctx.Elapsed(), e.turn.View)
+		e.pacemaker.RecordPermit(e.ctx.Elapsed(), e.turn.View)
 	}
 	if actions.IsApprovalSkipped && sender.Node != e.turn.Leader {
 		e.ctx.After(e.ctx.Tuning().Views.RoundDelay, func() { e.sendPermitToLeader(link) })

@@ -134,6 +134,16 @@ func (p *Pacemaker) RecordProposal(now time.Duration, view types.View) {
 	p.view.hasProposal = p.view.hasProposal || view == p.view.View
 }
 
+// RecordPermit is RecordProgress for a permit that the validator votes on. After the proposal it measures one round
+// of signatures, unlike a view change, which also waits for validators that time out later.
+func (p *Pacemaker) RecordPermit(now time.Duration, view types.View) {
+	if h := &p.history; view == p.view.View && p.view.hasProposal {
+		usage := float64(now-p.view.progressAt) / float64(p.tuning.IdleLimit)
+		h.recordMeasurement(min(h.measuredScale, usage*p.tuning.ScaleGrowth))
+	}
+	p.RecordProgress(now, view)
+}
+
 // ReportLeader takes ReasonRefused or ReasonOmitsBatches for view. The validator still signs in that view.
 func (p *Pacemaker) ReportLeader(view types.View, reason Reason, detail string) {
 	if view == p.view.View && p.view.reported != ReasonRefused {

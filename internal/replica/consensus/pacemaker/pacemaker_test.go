@@ -425,3 +425,16 @@ func TestOutageDoesNotProlongTheWaitForSignatures(t *testing.T) {
 		}
 	}
 }
+
+func TestQuickPermitCorrectsTheMeasurementOfASlowViewChange(t *testing.T) {
+	s := newScript(t)
+	s.history.recordMeasurement(s.tuning.MaxMeasuredScale)
+	s.RecordProposal(0, s.view.View)
+	if s.Advance(Input{Now: 3 * slot / 4, IsProposalExecuted: true}).Sign {
+		t.Fatal("timed out early, although the last view change was slow")
+	}
+	s.RecordPermit(stepTime, s.view.View)
+	if !s.Advance(Input{Now: 3*slot/4 + stepTime, IsProposalExecuted: true}).Sign {
+		t.Error("no timeout 3/4 slot after a permit that took 10 ms")
+	}
+}
