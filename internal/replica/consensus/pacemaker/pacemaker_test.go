@@ -403,11 +403,13 @@ func TestOnlyASilentSiteShortensTheWaitForAProposal(t *testing.T) {
 	s.siteProbedAt = s.now + s.tuning.SiteCheckMargin
 	s.expectTimeoutAfter(2 * s.tuning.SiteCheckMargin)
 	s.HandleSignature(s.view.View, new(bls.Share))
+	// The next leader is at that site too, and the others have just been probed.
+	s.silence, s.siteSize = stepTime, max(s.siteSize, s.view.FindLeader(s.view.View+1)+1)
 	if recipients := s.Advance(Input{Now: s.now}).Recipients; slices.Max(recipients) < s.siteSize {
 		t.Errorf("the timeout goes to %v, expected a validator of another site", recipients)
 	}
 	s.enterViewOf(1)
-	s.siteProbedAt = 0
+	s.silence, s.siteSize, s.siteProbedAt = 0, 3, 0
 	s.expectTimeoutAfter(0)
 	s.enterViewOf(5)
 	s.streamFor(slot)

@@ -92,10 +92,10 @@ func (p *Pacemaker) listRecipients() []types.NodeID {
 	}
 	// A leader with an open probe may have failed together with the current one.
 	for _, node := range p.listLeaders(p.view.View + 1) {
-		if len(recipients) >= maxCount || slices.ContainsFunc(recipients, p.hasAnswered) {
+		if len(recipients) >= maxCount || slices.ContainsFunc(recipients, p.isKnownAlive) {
 			break
 		}
-		if p.assessLeader(node) == peers.Healthy && p.hasAnswered(node) {
+		if p.assessLeader(node) == peers.Healthy && p.isKnownAlive(node) {
 			recipients = append(recipients, node)
 		}
 	}
@@ -108,8 +108,13 @@ func (p *Pacemaker) listRecipients() []types.NodeID {
 	return recipients
 }
 
-func (p *Pacemaker) hasAnswered(node types.NodeID) bool {
-	return p.detector.GetSilence(node) == 0 && !p.isAtSilentSite(node)
+// isKnownAlive needs no answer to a recent probe if another site explains the failure.
+func (p *Pacemaker) isKnownAlive(node types.NodeID) bool {
+	silence := p.detector.GetSilence(node)
+	if p.history.silentSite == peers.NoLandmark {
+		return silence == 0
+	}
+	return !p.isAtSilentSite(node) && silence < p.getAnswerLimit()
 }
 
 // probeRoundState is the progress of probing all validators in the current view.
