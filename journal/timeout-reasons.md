@@ -31,6 +31,11 @@ That replaced the rule that halved the limits after a quick view change, the cou
   such stores it passes. `TestLeaderThatFailsAfterAnOutageIsReplacedInTime` is new.
 - The expected failure for consecutive Byzantine leaders passed while the heartbeats existed. Its leaders now propose and withhold their permits, which no early reason shortens.
 
+## Open
+
+One of about 3,200 later seeds had a gap of 4.4 slots, in version 4 beside a Byzantine validator. A view change waited 1.4 s for a restart, which counted as a slow network, and the
+restarted validator then skipped two views. A script with 72 such restarts had gaps of at most 2.9 slots, so the expected failure is `TestShortHaltDoesNotProlongTheNextView`.
+
 ## Cost
 
 Faulty validators that provoke an early reason can shorten four views of a slow network, and then three of four. After a quick view change, a network whose blocks alone are slow is

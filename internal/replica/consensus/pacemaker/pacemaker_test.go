@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -439,4 +440,18 @@ func TestQuickPermitCorrectsTheMeasurementOfASlowViewChange(t *testing.T) {
 	if !s.Advance(Input{Now: 3*slot/4 + stepTime, IsProposalExecuted: true}).Sign {
 		t.Error("no timeout 3/4 slot after a permit that took 10 ms")
 	}
+}
+
+// The view change waits for a validator that restarts, which looks like a slow network.
+func TestShortHaltDoesNotProlongTheNextView(t *testing.T) {
+	knownissue.ExpectFailure(t, "A short halt prolongs the next failed views.", "no timeout", func(t *testing.T) {
+		s := newScript(t)
+		s.expectTimeoutAfter(slot / 4)
+		s.now += slot
+		s.enterViewOf(1)
+		s.RecordProposal(s.now, s.view.View)
+		if !s.Advance(Input{Now: s.now + 3*slot/4, IsProposalExecuted: true}).Sign {
+			t.Error("no timeout 3/4 slot after the proposal")
+		}
+	})
 }
