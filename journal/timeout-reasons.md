@@ -33,7 +33,7 @@ That replaced the rule that halved the limits after a quick view change, the cou
 
 ## Open
 
-One of about 3,200 later seeds had a gap of 4.4 slots, in version 4 beside a Byzantine validator. A view change waited 1.4 s for a restart, which counted as a slow network, and the
+One of about 2,700 later seeds had a gap of 4.4 slots, in version 4 beside a Byzantine validator. A view change waited 1.4 s for a restart, which counted as a slow network, and the
 restarted validator then skipped two views. A script with 72 such restarts had gaps of at most 2.9 slots, so the expected failure is `TestShortHaltDoesNotProlongTheNextView`.
 
 ## Cost
