@@ -28,3 +28,12 @@ func TestPeerThatUsesEveryPacedResponseDoesNotStopCatchUp(t *testing.T) {
 	c.RunFor(flooder.Context.Slot / 7)
 	c.requireHeight(c.startNodes(1, 0)[0], tipHeight, 6)
 }
+
+func TestOnlyLargeBlocksLengthenThePauseOfDisplacedReplay(t *testing.T) {
+	t.Parallel()
+	for itemCount, limits := range map[uint32][2]int{0: {1, 1}, 8000: {1, 1}, 200_000: {7, 16}, 2_000_000: {16, 16}} {
+		if actual := countEquivalentRanges(itemCount); actual < limits[0] || actual > limits[1] {
+			t.Errorf("a block of %d items counts as %d ranges, expected %d to %d", itemCount, actual, limits[0], limits[1])
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -177,13 +178,21 @@ func (r *replay) restartReplay() {
 	r.startReplay()
 }
 
+// countEquivalentRanges returns how many ordinary ranges a block with itemCount items counts as. A range has at
+// least one block, and large ones would take most of the time that the sources of a snapshot spend on serving.
+func countEquivalentRanges(itemCount uint32) int {
+	const maxRangeCount = 16
+	return min(max(int(blockbody.EstimateBatchBytes(itemCount))/targetResponseBytes, 1), maxRangeCount)
+}
+
 // planRanges fills the gaps from nextHeight on, and returns the first ranges, which the limits allow.
 // It stops after the first unverified range, so a false claimedHeight causes only one fetch.
 func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 	maxCount, index, totalBytes := r.tuning.MaxReplayRanges, 0, 0
 	if r.stateSync.displacesReplay() {
 		maxCount = 1 // Replay continues slowly, so a false snapshot cannot stop it.
-		resumeTime := r.progressTime + r.tuning.DisplacedReplayPause
+		rangeCount := countEquivalentRanges(r.chain.Finality().Header.OutcomeCount)
+		resumeTime := r.progressTime + r.tuning.DisplacedReplayPause*time.Duration(rangeCount)
 		if len(r.ranges) == 0 && r.ctx.Elapsed() < resumeTime {
 			r.trigger.RunBy(resumeTime)
 			return nil
