@@ -31,7 +31,7 @@ With about 0.3 µs for parsing and checks, that is 0.9 µs, plus 0.25 µs for th
 | Change | Effect alone |
 | --- | --- |
 | Deltas and page hashes are committed by page range (version 5) | The proof falls from 155 to 2.1 MB. Sorting costs 0.06 to 0.13 µs per transfer, and the flush then writes in address order. |
-| An account's count follows its balance in the overlay (version 5) | Two lookups per transfer that missed the cache now hit it. With the previous row: 4.8 to 2.8 µs, in different runs. |
+| An account's count follows its balance in the overlay (version 5) | Two lookups per transfer that missed the cache now hit it. Not timed alone. A first comparison, 4.8 against 2.8 µs, was partly the machine's noise. |
 | The writer of a snapshot reads the live table, and undoes later blocks | No copy. The longest `Begin` after a snapshot was 63 ms on two cores. |
 | Values are packed in groups of 32 (version 5) | 1,600 MB of pages become 510 MB. Encoding a whole snapshot takes 0.3 s. |
 | The ID index has buckets of ten entries in one cache line, and overwrites expired ones | 11 bytes per ID instead of 18, and no rebuild at a steady rate. A rebuild now reads the digests, at about 0.1 µs each, so shards are sized by a forecast, eight per block. |
@@ -55,6 +55,31 @@ Now a snapshot of any size takes at most 1,024 steps, or about half of the short
 so that the previous snapshot leads to the tip until the new one is complete.
 
 That run also had 20 s with a p99 of 21 s, when writes to the shared disk took up to 2 s. Whether the node or its neighbors caused that is unknown.
+
+## Results
+
+The ledger alone on one core, in ns per transfer. Old is f2a2700d, and new is a commit shortly before 227ffead, which also prepares batches ahead (197e9a7c). The runs alternate.
+
+| Accounts and traffic | Old, blocks 17 to 26 | New | Old, with a full window | New |
+| --- | --- | --- | --- | --- |
+| 10 million, skewed | 1,449; 1,530; 1,349 | 1,226; 1,366; 1,309 | 1,478 | 1,272 |
+| 100 million, skewed | 2,071; 2,020; 1,910 | 1,601; 1,668; 1,630 | 1,928 | 1,498 |
+| 10 million, uniform | 1,781; 1,752; 1,814 | 1,627; 1,612; 1,652 | | |
+| 100 million, uniform | 2,576; 2,679; 2,515 | 1,793; 1,883; 1,714 | | |
+
+So 100 million accounts cost the ledger 18% more with a full window, and 4 to 31% more while it fills. With 10 million accounts, `Begin` became slower while the window fills, by 0.04 to 0.18 µs:
+it now sorts the deltas, and resizes the index from the digests. The ledger is about 1.5 times above the roofline for uniform traffic.
+
+[performance.md](../docs/performance.md#100-million-accounts) has the three further runs with a real node. They had one validator, because the disk allowed no second copy of the blocks.
+The API is most of that node's time, so its 2% between the two sizes says little. The profiles differ by 0.46 µs in the ledger and its snapshots, which would be 6 to 8% of a validator without clients.
+
+### Misses
+
+- **A restart takes 8.5 to 19 s.** Only 0.5 s of it is replay now. The restore is 12 to 28 s of CPU time, spread over first touches of 3 GB, the ID index and the stripes, and it varies with the host.
+  The ID index could be built while the pages are read, and the stripes could be verified after the node has started.
+- **An erased node got about 4 MB/s from one busy source**, which is half of the chain's rate. In that source's profile, the snapshot took 0.5 s, and the blocks for the concurrent replay 4.8 s.
+  That replay was meant to be 2 MiB per 4 slots, but a range has at least one block, here of 20 MB. The pause now grows with the block. **That change is not measured**, and the source's limit on serving time is only the likely cause.
+- The restore ran with the default `GOGC`, because the node lowered it only after its first block. That is fixed: 3.0 to 3.1 GB instead of 3.5 to 4.0.
 
 ## Not kept, or not built
 

@@ -1,5 +1,7 @@
 # State root
 
+[100 million accounts](hundred-million-accounts.md) has since replaced the copy-on-write pages, and divided the sections.
+
 ## Problem
 
 Every header commits to its parent's state, so that a node can trust a snapshot. With 10 million accounts and 80,000
