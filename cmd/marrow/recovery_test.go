@@ -41,13 +41,16 @@ func (c *cluster) rebootNode(nodeIndex int, flags ...string) {
 	c.startNode(nodeIndex, flags...)
 }
 
-// cutPower stops all nodes, runs commands, and reboots the first nodeCount.
+// cutPower stops all nodes, runs commands, and reboots the first nodeCount. It returns once those answer.
 func (c *cluster) cutPower(nodeCount int, commands ...string) {
 	c.Helper()
 	process.StopAll(c.nodes)
 	c.runScript(commands...)
 	for nodeIndex := range nodeCount {
 		c.rebootNode(nodeIndex)
+	}
+	for _, url := range c.urls[:nodeCount] {
+		c.waitForStatus(url, "State:")
 	}
 }
 
