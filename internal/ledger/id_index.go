@@ -112,7 +112,8 @@ func (x *idIndex) needsResize(number uint8, height uint64, forecastCount int) bo
 	case bucketCount == 0 || (height-uint64(number))%reviewIntervalBlocks != 0:
 		return false
 	default:
-		return forecastCount > maxReviewedIDsPerBucket*bucketCount || forecastCount < minReviewedIDsPerBucket*(bucketCount-1) ||
+		return forecastCount > maxReviewedIDsPerBucket*bucketCount ||
+			forecastCount < minReviewedIDsPerBucket*(bucketCount-1) ||
 			x.window.endSequence-shard.builtSequence > minRebuildAge+rebuildAgePerShard*uint32(number)
 	}
 }

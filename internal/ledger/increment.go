@@ -114,7 +114,8 @@ func readDeltas(source io.Reader, balanceCount uint32) (deltaList, error) {
 	if err := binary.Read(source, binary.BigEndian, &sizeBytes); err != nil {
 		return nil, err
 	} else if sizeBytes > maxDeltaBytes || sizeBytes%deltaBytes != 0 {
-		return nil, fmt.Errorf("size is %d bytes, expected a multiple of %d up to %d", sizeBytes, deltaBytes, maxDeltaBytes)
+		return nil, fmt.Errorf("size is %d bytes, expected a multiple of %d up to %d",
+			sizeBytes, deltaBytes, maxDeltaBytes)
 	}
 	deltas := make(deltaList, sizeBytes)
 	if _, err := io.ReadFull(source, deltas); err != nil {

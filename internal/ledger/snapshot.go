@@ -280,14 +280,16 @@ func readSections(source io.Reader, sections []*section, known sectionSet) error
 		for _, section := range task {
 			expected := section.hash
 			if section.seal(); section.hash != expected {
-				return fmt.Errorf("%w: a section has the hash %v, expected %v", ErrSnapshotMismatch, section.hash, expected)
+				return fmt.Errorf("%w: a section has the hash %v, expected %v",
+					ErrSnapshotMismatch, section.hash, expected)
 			}
 		}
 		return nil
 	})
 }
 
-// touchMemory takes the page faults of new memory, which are most of the time of a Restore. Other cores can share that work.
+// touchMemory takes the page faults of new memory, which are most of the time of a Restore.
+// Other cores can share that work.
 func touchMemory(memory []byte) {
 	const osPageBytes = 4096
 	for offset := 0; offset < len(memory); offset += osPageBytes {

@@ -129,7 +129,8 @@ func (s *state) verifyBalances(balances *balanceTable) error {
 		}
 		laterDeltas[stripe] = nil
 		for deltas := s.deltas[stripe].data; len(deltas) > 0; deltas = deltas[deltaBytes:] {
-			if other := binary.BigEndian.Uint32(deltas) / balancesPerPage % stripeCount; (s.height-uint64(other))%stripeCount > age {
+			other := binary.BigEndian.Uint32(deltas) / balancesPerPage % stripeCount
+			if (s.height-uint64(other))%stripeCount > age {
 				laterDeltas[other] = append(laterDeltas[other], deltas[:deltaBytes]...)
 			}
 		}

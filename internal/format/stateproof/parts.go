@@ -12,7 +12,8 @@ import (
 )
 
 // Under Rules.HasSectionParts, the records of a stripe or of a block's deltas are divided into parts, one for each
-// range of pages. The state root has the hash of a directory of those parts, so a proof needs only the parts with its pages.
+// range of pages. The state root has the hash of a directory of those parts, so a proof needs only the parts
+// with its pages.
 const (
 	// rangeBits limits the pages of balances, and those of entry counts, to 1<<rangeBits ranges each.
 	rangeBits = 7

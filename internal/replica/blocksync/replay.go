@@ -182,7 +182,7 @@ func (r *replay) restartReplay() {
 // least one block, and large ones would take most of the time that the sources of a snapshot spend on serving.
 func countEquivalentRanges(itemCount uint32) int {
 	const maxRangeCount = 16
-	return min(max(int(blockbody.EstimateBatchBytes(itemCount))/targetResponseBytes, 1), maxRangeCount)
+	return min(max(blockbody.EstimateBatchBytes(itemCount)/targetResponseBytes, 1), maxRangeCount)
 }
 
 // planRanges fills the gaps from nextHeight on, and returns the first ranges, which the limits allow.

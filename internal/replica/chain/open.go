@@ -142,7 +142,9 @@ func (c *Chain) restoreSnapshot(height uint64) (*candidate, error) {
 
 // selectIncrements returns the longest prefix of readers that ends at a block that can be the tip, and that
 // block's header. Their roots are those of the stored chain.
-func (c *Chain) selectIncrements(readers []*blockstore.IncrementReader) (_ []ledger.StoredIncrement, last *types.Header) {
+func (c *Chain) selectIncrements(
+	readers []*blockstore.IncrementReader,
+) (_ []ledger.StoredIncrement, last *types.Header) {
 	var increments []ledger.StoredIncrement
 	usableCount := 0
 	for _, reader := range readers {
