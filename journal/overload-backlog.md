@@ -2,7 +2,7 @@
 
 After a burst, its refused transfers are retried, and they competed with new ones: a burst of 10 s delayed everything for
 53 s. The targets are a refusal at once, goodput within 10% of its peak, and a normal p99 within 10 s of the burst's end.
-**With real processes, the first two are missed, and the third holds only at first.**
+**With real processes, the first two are missed, and the third narrowly.**
 
 ## Retries get what new requests leave
 
@@ -34,7 +34,8 @@ The simulator has no HTTP. With four validators on one core, requests queued in 
 
 `scenarios/long/tenfold-burst.toml` after the first change had a p99 of refusals of 13.7 s, and a worst p99 of 31.8 s from 10 s after the burst. After the next three,
 these were 3.4 and 3.7 s. First attempts were back at 2.4 s after 8 s. The 3.7 s came 30 s after the burst, when the backlog's share grew faster than the capacity allowed.
-The scenario's limit is 3 s, and stays there. [performance.md](../docs/performance.md#overload) has the other runs.
+The likely cause was that an allowance ended after two blocks without a refusal, while the retries only waited for their delayed answers. With eight blocks,
+one run had 2.3 and 3.2 s, and no late rise. The scenario's limit is 3 s, and stays there. [performance.md](../docs/performance.md#overload) has the other runs.
 
 ## Not built
 

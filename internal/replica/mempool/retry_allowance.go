@@ -7,8 +7,8 @@ import (
 const (
 	// minOverloadedBlocks exceeds what the backlog of a failed leader causes.
 	minOverloadedBlocks = 3
-	// The allowance ends after minIdleBlocks in which it has refused nothing.
-	minIdleBlocks = 2
+	// The allowance ends after minIdleBlocks in which it has refused nothing. A delayed refusal takes five.
+	minIdleBlocks = 8
 	// Retries first fill blocks to initialLoadRatio of the capacity, and always get minRetryRatio of it.
 	initialLoadRatio, minRetryRatio = 2.0 / 3, 1.0 / 8
 	// The nth consecutive timely block adds n times growthStep to that target, and any other block cuts it.
