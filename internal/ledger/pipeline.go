@@ -4,18 +4,16 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/internal/base/cacheline"
-	"marlowe.example/marrow/internal/base/parallel"
 	"marlowe.example/marrow/types"
 )
 
 const (
-	// While one stage of batches executes, up to maxPreparingCores prepare the next.
-	maxPreparingCores = 3
-	// A stage ends with the batch that reaches stageBytes, or with maxStageBatches.
-	stageBytes      = 512 << 10
-	maxStageBatches = 64
+	// Up to maxPreparingCores run up to maxLookaheadBatches ahead of execution.
+	maxPreparingCores   = 2
+	maxLookaheadBatches = 24
 	// minParallelBytes keeps a light load on one goroutine.
 	minParallelBytes = 128 << 10
 )
@@ -27,44 +25,46 @@ func (e *Execution) describeAncestry() ancestry {
 	}
 }
 
-// executeInOrder calls execute for each of batches, one call at a time, until one fails. The calls may be on
-// another goroutine. Their arguments do not depend on the number of cores.
-func (e *Execution) executeInOrder(batches []*Batch, execute func(*preparedBatch) error) (err error) {
-	ancestors, workerCount := e.describeAncestry(), countWorkers(batches)
-	var current []*preparedBatch
-	for err == nil && len(current)+len(batches) > 0 {
-		next := make([]*preparedBatch, measureStage(batches, workerCount))
-		parallel.RunTasks(workerCount, 1+len(next), func(_, taskIndex int) {
-			if taskIndex > 0 {
-				next[taskIndex-1] = ancestors.prepareBatch(batches[taskIndex-1])
-				return
-			}
-			for index := 0; index < len(current) && err == nil; index++ {
-				err = execute(current[index])
-				current[index].release()
+// executeInOrder calls execute for each of batches, until one call fails. Its arguments do not depend on the number
+// of cores. The calling goroutine prepares each batch that no other has started, so it waits for no idle core.
+func (e *Execution) executeInOrder(batches []*Batch, execute func(*preparedBatch) error) error {
+	ancestors, preparations := e.describeAncestry(), make([]func() *preparedBatch, len(batches))
+	for index, batch := range batches {
+		preparations[index] = sync.OnceValue(func() *preparedBatch { return ancestors.prepareBatch(batch) })
+	}
+	// lookahead has the batches that other goroutines may prepare, of which queuedCount were sent.
+	lookahead, queuedCount := make(chan func() *preparedBatch, len(batches)), 1
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer close(lookahead)
+	for range countHelpers(batches) {
+		helpers.Go(func() {
+			for prepare := range lookahead {
+				prepare()
 			}
 		})
-		current, batches = next, batches[len(next):]
 	}
-	return err
+	for index, prepare := range preparations {
+		// Refilling at half saves most wake-ups.
+		if queuedCount-index <= maxLookaheadBatches/2 {
+			for ; queuedCount < min(index+maxLookaheadBatches, len(batches)); queuedCount++ {
+				lookahead <- preparations[queuedCount]
+			}
+		}
+		prepared := prepare()
+		if err := execute(prepared); err != nil {
+			return err
+		}
+		prepared.release()
+	}
+	return nil
 }
 
-func countWorkers(batches []*Batch) int {
+func countHelpers(batches []*Batch) int {
 	if sumBatchBytes(batches) < minParallelBytes {
-		return 1
+		return 0
 	}
-	return min(runtime.GOMAXPROCS(0), 1+maxPreparingCores)
-}
-
-// measureStage returns the number of batches in the next stage. One worker executes each batch while it is in the cache.
-func measureStage(batches []*Batch, workerCount int) (count int) {
-	if workerCount == 1 {
-		return min(len(batches), 1)
-	}
-	for sizeBytes := 0; count < min(len(batches), maxStageBatches) && sizeBytes < stageBytes; count++ {
-		sizeBytes += len(batches[count].Bytes)
-	}
-	return count
+	return min(runtime.GOMAXPROCS(0)-1, maxPreparingCores, len(batches)-1)
 }
 
 type preparedTransaction struct {

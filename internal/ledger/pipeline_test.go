@@ -11,10 +11,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// The batches span several stages. Their transfers depend on the earlier ones, on an uncommitted
+// The batches exceed the lookahead. Their transfers depend on the earlier ones, on an uncommitted
 // parent, and on a member that the block admits after other cores have prepared them.
 func TestPipelineGivesTheResultOfSequentialTransfers(t *testing.T) {
-	const batchCount, transfersPerBatch, admissionBatch, initialBalance = 24, 400, 9, 50
+	const batchCount, transfersPerBatch, admissionBatch, initialBalance = 40, 240, 9, 50
 	f, random := newFixture(t, testnet.Config{Balance: initialBalance}), rand.New(rand.NewPCG(1, 2))
 	accounts := []types.Account{testnet.NewAccount(0, 1), testnet.NewAccount(1, 2), {Member: "acme", Number: 1}}
 	keys := map[string]*types.PrivateKey{"member-0": f.MemberKeys[0], "member-1": f.MemberKeys[1]}
