@@ -50,8 +50,7 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 			}
 			if err = submit.CheckIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
 				err = app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, "+
-					"or repeat the command that has sent it. If it is the EndToEndId, TxId or InstrId of a payment with another ID, "+
-					"search for it with --key", id, member))
+					"or repeat the command that has sent it. %s", id, member, search.describeMiss()))
 			}
 			return errors.Join(err, a.PrintResult(lookup, func() { a.PrintLine("%s: %s at %s", id, lookup.Status, app.FormatBlock(lookup.AtBlock)) }))
 		})

@@ -71,3 +71,11 @@ func (s *referenceSearch) findID(ctx context.Context, a *app.App, c *app.Connect
 	}
 	return id, err
 }
+
+// describeMiss returns what an unknown ID may still be.
+func (s *referenceSearch) describeMiss() string {
+	if s.keys == nil {
+		return "If it is the EndToEndId, TxId or InstrId of a payment with another ID, search for it with --key"
+	}
+	return "No settled payment of the period has it as a reference, and a rejected one is found only by its ID"
+}
