@@ -19,6 +19,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [The client's root of trust](client-trust-root.md)
 - [A quorum's clocks jump ahead](clock-jumps.md)
 - [CPU time per block](cpu-per-block.md)
+- [Throughput that grows with cores](cores.md)
 - [CPU time per transfer: parsing, allocation and page size](cpu-memory-costs.md)
 - [CPU time per transfer](cpu-per-transfer.md)
 - [Crowded hosts](crowded-hosts.md)
