@@ -47,9 +47,11 @@ type cluster struct {
 	idCount int
 }
 
-func newCluster(editGenesis func(*types.Genesis)) *cluster {
+func newCluster(editGenesis func(*types.Genesis)) *cluster { return newSeededCluster(1, editGenesis) }
+
+func newSeededCluster(seed uint64, editGenesis func(*types.Genesis)) *cluster {
 	chain := testchain.New(testnet.New(testnet.Config{MemberCount: testMemberCount, Edit: editGenesis}))
-	c := &cluster{Network: looptest.NewNetwork(1, chain.Genesis, chain.Scheme), chain: chain, slot: chain.Genesis.SlotDuration()}
+	c := &cluster{Network: looptest.NewNetwork(seed, chain.Genesis, chain.Scheme), chain: chain, slot: chain.Genesis.SlotDuration()}
 	c.turn.Schedule = schedule.New(chain.DrawSeed, chain.Ledger.Registry())
 	for _, validator := range c.turn.Set.Validators() {
 		n := &testNode{Node: c.AddNode(validator.Index), chain: chain}

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -101,8 +102,18 @@ func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
 	checkEmpty(t, n.pool)
 }
 
-func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
-	c := newCluster(limitBlockTransfers)
+func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) { checkBacklogDelaysNoOther(t, 1) }
+
+func TestBacklogDelaysNoOtherMemberWithAnySeed(t *testing.T) {
+	knownissue.ExpectFailure(t, "One member's backlog can delay others.", "is not in the two blocks", func(t *testing.T) {
+		for seed := range uint64(30) {
+			checkBacklogDelaysNoOther(t, seed)
+		}
+	})
+}
+
+func checkBacklogDelaysNoOther(t *testing.T, seed uint64) {
+	c := newSeededCluster(seed, limitBlockTransfers)
 	busy := c.nodes[0]
 	if err := c.addBacklog(busy, 0, 5*maxForwardedBytes/2); err != nil {
 		t.Fatal(err)
