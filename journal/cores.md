@@ -90,7 +90,7 @@ So a new genesis gets 1,050,000 items up to 20 million accounts, and 780,000 at 
 
 | Change | Effect |
 | --- | --- |
-| Execution takes the verifier's ID digests. It and the packer skip the validation. | Validation was 8% of a profile in three passes, and 4.9% in one. |
+| Execution takes the verifier's ID digests. It and the packer skip the validation. | Parsing was 8.1% of one profile, and 7.0% of a later one. |
 | UUIDs are converted eight digits at a time, in one package (41068a23) | Not timed. The old conversions were 1.6% of a profile. |
 | Prefetches for the resident filters | 55 to 63 ns per lookup, then 27 to 36 |
 | Prefetches for the memtable | 474 to 660 ns, then 337 to 547 |
