@@ -3,6 +3,27 @@
 [Keepers](keepers.md), [archive nodes](archive-nodes.md) and [the ID index](id-index-two-reads.md) had passed the simulator and short scenarios. These are their first long runs with real
 processes. The machine was busy, and a run had about four hyperthreads. Unless the text says otherwise, a figure is of one run.
 
+## Thirty minutes with pruning
+
+`long/pruning.toml` at f8ca9370 settled all 36 million transfers with a p99 of 2.22 s and no missed slot. None of 14,401 repeated IDs was paid twice. This is its ordinary validator.
+
+| Minute | 2 | 7 | 15 | 22 | 29 |
+| --- | --- | --- | --- | --- | --- |
+| RSS, MiB | 366 | 495 | 483 | 480 | 494 |
+| Blocks, MiB | 209 | 621 | 567 | 629 | 582 |
+| Snapshots, MiB | 45 | 236 | 247 | 267 | 247 |
+| History index, MiB | 48 | 133 | 122 | 136 | 125 |
+| Slasher, KiB | 88 | 240 | 240 | 268 | 220 |
+| CPU time per transfer, µs | 11.6 | 13.9 | 13.1 | 16.8 | 17.8 |
+
+Memory and disk level off. **The run failed its limit on CPU time**, with a growth of 58% where 10% is allowed. The limit was not changed. There were two rises.
+
+- At minute 6, by about 15%. Pruning, the eviction of IDs and the repeats of old IDs all start there. A profile had 1% in pruning and 3% in searches of the disk, and no larger cause.
+- From minute 16, together with the machine's stolen time, which rose from about 10 to 250 s per minute. The load generator's constant work rose by 20% too.
+
+A second run of nine minutes on the busy machine started the repeats at minute 8. It cost 15 to 18 µs in its first five minutes, and 19 µs in the ninth. So a busy machine alone can explain the
+second rise. The repeats seemed to add about 5%, which is within that noise. The first rise remains unexplained, and needs a run on an idle machine.
+
 ## Lost archive nodes
 
 `long/lost-archives.toml` passed twice. It settled 720,000 transfers and sent 7,213 old IDs again. None was paid twice, and no slot was missed. p99 was 1.79 s, and 1.30 s

@@ -28,7 +28,8 @@ The machine was busy: the node's scan of the entries took 0.93 s, and 0.33 s on 
 | Receipts | 8.6, 9.2, 10.3 | 13 s | 12 s |
 | Item proofs | 4.8, 4.7, 5.4 | 4.4 s | 1.6 s |
 
-With the node's files evicted from the page cache, item proofs took 13.6 s.
+With the node's files evicted from the page cache, item proofs took 13.6 s. With the last row, on a still busier machine, they took 12.0 (the node's first request), 6.2 and 7.0 s,
+and receipts 15.8, 15.2 and 13.6 s. That shows no separate gain of the last row.
 
 ## What remains
 
