@@ -52,6 +52,7 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | A branch | 6130 | Catching up | The check | A standby counted as connected to its own key while it was cut off from the primary. |
 | A branch | 500770 | Catching up | The check | A slow store charged its delay when a job was queued, so a lane stayed blocked for 98 s after the fault had ended. |
 | 2649bbe7 | 300074 | 4 slots | Version 4 | Its recovery skipped two views, at limits that an outage had raised. It stays, as part of the known issue on late finality. |
+| 10d0be05 | 131215 | 4 slots | The system; **open** | The only holder of a permit had approved F, and then had a damaged block journal. Half of the stake rebooted, so a mass restart needed that validator, and it refused each proposal for its lower source. Finality resumed 22.8 s after the return of the last validator. Why its permit did not spread was not traced. |
 
 ## Seeds that ran
 
@@ -61,8 +62,14 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | 8d08e727 | 112400 and 114799 | 2,400 | 3 |
 | 9d979830 | 114800 and 117199 | 2,400 | 1 |
 | ac7e1104 | 117200 and 119599 | 2,400 | 0 |
+| 22a503a5 | 119600 and 121999 | 2,400 | 0 |
+| 2eccd6f8 | 122000 and 124399 | 2,400 | 0 |
+| a0ae5c96 | 124400 and 126799 | 2,400 | 0 |
+| 589fb3ea | 126800 and 129199 | 2,400 | 0 |
+| 10d0be05 | 129200 and 131599 | 2,400 | 1 |
+| c713c5ee | 131600 and 133674 | 1,975 | 0 |
 
-That is 9,600 seeds on changing builds, and not the 100,000 of one build that the goal needs. The runs had only the cores that other work left idle. A further run on dd5dcd45 from 100000 was stopped after
-over 3,700 seeds. `TestRandomForks` passed 800 seeds from 2000, none of which needed the new exemption, and `TestRandomSparseFaults` 50 from 3000.
+That is 23,575 seeds on changing builds, and not the 100,000 of one build that the goal needs. The runs had only the cores that other work left idle. A further run on dd5dcd45 from 100000 was stopped after
+over 3,700 seeds. `TestRandomForks` passed 800 seeds from 2000, none of which needed the new exemption, and `TestRandomSparseFaults` 200 from 3000.
 
 Every variant of the design is a mutant in `fencing.toml`, and each failed its test in one run of the table.
