@@ -104,6 +104,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Withheld batches cost a correct leader its view](withheld-batches-cost-a-view.md)
 - [What a workbook shows as canceled](workbook-markup.md)
 - [The first record checks of version 5](record-check-of-version-5.md)
+- [The second record check of version 5](second-record-check-of-version-5.md)
 
 ## Single bugs and short notes
 
