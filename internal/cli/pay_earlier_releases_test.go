@@ -180,13 +180,13 @@ func TestLaterExportThatKeepsOnlyItsTransactionID(t *testing.T) {
 		"another amount":    {2 * day, testPayment{amount: "9.00"}, false},
 		"next month":        {30 * day, testPayment{}, false},
 	} {
+		test.export.transactionID, test.export.uetrNumber = "kept", 2
 		for _, isOffline := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", offline ", isOffline), func(t *testing.T) {
 				f, _ := newVersion4Fixture(t, time.Now().Add(-test.paymentAge), apitest.NewTransfer("RENT", 1_00),
 					apitest.NewTransfer(formatUETR(1), 900_00))
 				flags := f.formatOwnerFlags()
 				f.activateVersion5()
-				test.export.transactionID, test.export.uetrNumber = "kept", 2
 				message := addCreationTime(test.export.formatPacs008(), time.Now())
 				err := f.sendMessage(message, flags, isOffline)
 				if test.isRefused {

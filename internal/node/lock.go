@@ -55,10 +55,10 @@ func (l *directoryLocks) lockDirectory(path, conflictMessage string) error {
 	return nil
 }
 
-// Close releases the locks.
+// Close releases the locks. Closing alone would leave them to a child process that is between fork and exec.
 func (l *directoryLocks) Close() (err error) {
 	for _, directory := range *l {
-		err = errors.Join(err, directory.Close())
+		err = errors.Join(err, unix.Flock(int(directory.Fd()), unix.LOCK_UN), directory.Close())
 	}
 	return err
 }
