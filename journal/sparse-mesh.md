@@ -127,3 +127,15 @@ A second run of `failover-pairs`, with this and later changes, had a longest tak
 - Of about 250 further sparse seeds, with the links of 7 validators, four failed. One of them lost finality on links of 2 Mbit/s after a partition, while most messages were repairs. It was not traced. With such links, partitions, bursts and restarts, 40 seeds passed in each design.
 - The nodes of a returning site choose one owner per piece of a block among their connected peers. They now have different lists, so more copies cross between sites.
 - A node of version 4 dials all peers at once again. A common restart of a large network is slower until it has upgraded.
+
+## An early `active` state remains
+
+`640/power-cut-with-absent-persistent.toml` ran three times on each of two commits, alternately, on a 32-core machine that ran nothing else. **All six runs failed.**
+
+| Commit | Longest gap with a quorum, slots (limit 4) | Time that the host withheld, CPU seconds | Runs with a node that was `active` 22 to 30 blocks behind |
+| --- | --- | --- | --- |
+| 0568fe38 | **5.01**, 3.17, 1.68 | 990, 555, 16 | 2 |
+| 560a5077 | 2.62, 1.97, 2.25 | 401, 9, 155 | 3 |
+
+The gaps follow the withheld time, so they do not rank the commits. The early state does not follow it. It appeared 175 to 178 s into the run each time, and the rule that every start needs a quorum's heights
+was meant to remove it. It is not traced. The first suspect is that a sparse node only estimates that quorum.
