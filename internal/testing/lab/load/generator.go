@@ -97,6 +97,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	defer g.startSlowReaders(ctx)()
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
+	w.payingMembers = g.listPayingMembers()
 	if g.Profile.HasProposals && g.Shard.Index == 0 {
 		g.senders.Go(func() error {
 			devnet.SleepFor(ctx, time.Until(start))

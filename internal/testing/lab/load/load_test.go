@@ -56,6 +56,27 @@ func TestShardsShareNoAccountIDOrNode(t *testing.T) {
 	}
 }
 
+func TestEachMemberPaysInTheShardOfItsNode(t *testing.T) {
+	genesis := newTestGenesis(6, 100)
+	for _, member := range genesis.Members[:4] {
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{Member: member.Name})
+	}
+	profile, start := NewProfile(), time.Unix(100, 0)
+	shard := record.Shard{Index: 1, Count: 2, FirstAccount: 50, AccountCount: 49}
+	g := NewGenerator(Config{Genesis: genesis, Shard: shard, Submitters: []Submitter{{member: "member0"}, {member: "member3"}}})
+	w := newWorkload(&profile, g.accounts, 1, start)
+	w.payingMembers = g.listPayingMembers()
+	payments, _, _ := w.drawTick(start, 1000)
+	payers, payees := map[string]bool{}, map[string]bool{}
+	for _, payment := range payments {
+		payers[payment.Member], payees[payment.Transfers[0].To.Member] = true, true
+	}
+	// member5 has no validator, and an odd index.
+	if actual, expected := slices.Sorted(maps.Keys(payers)), []string{"member0", "member3", "member5"}; !slices.Equal(actual, expected) || len(payees) != 6 {
+		t.Errorf("%v pay %d members, expected %v to pay 6", actual, len(payees), expected)
+	}
+}
+
 func TestWorkloadIsSeededAndSkewedOverAllMembers(t *testing.T) {
 	shard := record.Shard{Count: 1, FirstAccount: 1, AccountCount: 99}
 	transactions := drawTestTransactions(NewProfile(), shard)

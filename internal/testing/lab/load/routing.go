@@ -18,6 +18,25 @@ func mapOwnSubmitters(submitters []Submitter) map[string]int {
 	return positions
 }
 
+// listPayingMembers divides the payers among several shards, so that each member submits to its own node. The shard gets the members
+// of its nodes, and its part of those without a validator. The result is empty if all members pay.
+func (g *Generator) listPayingMembers() (indexes []uint32) {
+	if g.Shard.Count == 1 || len(g.ownPositions) == 0 {
+		return nil
+	}
+	hasValidator := map[string]bool{}
+	for _, validator := range g.Genesis.Validators {
+		hasValidator[validator.Member] = true
+	}
+	for index, member := range g.Genesis.Members {
+		_, hasOwnNode := g.ownPositions[member.Name]
+		if hasOwnNode || (!hasValidator[member.Name] && index%g.Shard.Count == g.Shard.Index) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	return indexes
+}
+
 // groupByOwnNode returns the payments by the index of their member's submitter, and those that have none.
 func (g *Generator) groupByOwnNode(payments []*transaction) (byPosition map[int][]*transaction, others []*transaction) {
 	if len(g.ownPositions) == 0 || g.ownNodeRequestCount.Load() >= maxOwnNodeRequests {

@@ -50,6 +50,8 @@ type workload struct {
 	zipf     *rand.Zipf
 	ids      *idSource
 	expiry   time.Time
+	// payingMembers, unless empty, has the indexes of the only members that pay.
+	payingMembers []uint32
 	// oldPayments wait to be sent again. Their expiries ascend.
 	oldPayments []transaction
 }
@@ -127,6 +129,14 @@ func (w *workload) drawAccountIndex() uint32 {
 	return uint32(rank * rankMultiplier % uint64(len(w.accounts.changes)))
 }
 
+func (w *workload) drawPayer() types.Account {
+	index, accountCount := w.drawAccountIndex(), w.accounts.shard.AccountCount
+	if len(w.payingMembers) > 0 {
+		index = w.payingMembers[int(index/accountCount)%len(w.payingMembers)]*accountCount + index%accountCount
+	}
+	return w.accounts.getAccount(index)
+}
+
 func (w *workload) drawTransfer(from types.Account) types.Transfer {
 	toIndex := w.drawAccountIndex()
 	to := w.accounts.getAccount(toIndex)
@@ -153,9 +163,9 @@ func (w *workload) newTransaction(kind record.Kind, first types.Transfer) *trans
 
 // drawTransaction draws a sender, and for further transfers other accounts of its member.
 func (w *workload) drawTransaction(kind record.Kind, transferCount int) *transaction {
-	t := w.newTransaction(kind, w.drawTransfer(w.accounts.getAccount(w.drawAccountIndex())))
+	t := w.newTransaction(kind, w.drawTransfer(w.drawPayer()))
 	for t.Transfers = slices.Grow(t.Transfers, transferCount-1); len(t.Transfers) < transferCount; {
-		from := w.accounts.getAccount(w.drawAccountIndex())
+		from := w.drawPayer()
 		from.Member = t.Member
 		t.Transfers = append(t.Transfers, w.drawTransfer(from))
 	}
@@ -181,7 +191,7 @@ func (w *workload) drawDuplicates(payment *transaction) []*transaction {
 
 // drawRepeatedReferences returns two concurrent transfers with one secondary ID, and adds a third to oldPayments.
 func (w *workload) drawRepeatedReferences() []*transaction {
-	transfer := w.drawTransfer(w.accounts.getAccount(w.drawAccountIndex()))
+	transfer := w.drawTransfer(w.drawPayer())
 	transfer.SecondaryIDs[0] = w.ids.drawID()
 	repeats := make([]*transaction, 3)
 	for index := range repeats {
