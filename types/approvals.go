@@ -107,7 +107,7 @@ func (t *Transaction) Approve(genesisHash Hash, holder crypto.Signer) error {
 	if !slices.Contains(t.Approvals.Holders, key) {
 		return fmt.Errorf("key %v is not a holder of the threshold key", key)
 	}
-	signature, err := signMessage(holder, raw.buildApprovalMessage(genesisHash, t.Approvals.Deadline))
+	signature, err := SignMessage(holder, raw.buildApprovalMessage(genesisHash, t.Approvals.Deadline))
 	if err == nil {
 		t.Approvals.AddSignature(HolderSignature{Holder: key, Signature: signature})
 	}

@@ -18,6 +18,12 @@ type (
 	Signature = ed25519.Signature
 )
 
+// Signer is an Ed25519 key that is safe for concurrent use: a *PrivateKey, or a key in a hardware module, whose Sign can fail.
+type Signer interface {
+	crypto.Signer
+	PublicKey() PublicKey
+}
+
 // GenerateKey returns a new key from the operating system's random source.
 func GenerateKey() (*PrivateKey, error) { return ed25519.GenerateKey(nil) }
 
@@ -32,7 +38,8 @@ func GetPublicKey(signer crypto.Signer) (PublicKey, error) {
 	return PublicKey{}, fmt.Errorf("signer has a public key of type %T, expected an ed25519.PublicKey of %d bytes", signer.Public(), len(PublicKey{}))
 }
 
-func signMessage(signer crypto.Signer, message []byte) (Signature, error) {
+// SignMessage returns the Ed25519 signature of message.
+func SignMessage(signer crypto.Signer, message []byte) (Signature, error) {
 	signature, err := signer.Sign(rand.Reader, message, crypto.Hash(0))
 	if err != nil {
 		return Signature{}, fmt.Errorf("sign: %w", err)

@@ -164,7 +164,7 @@ func (t *Transaction) Sign(genesisHash Hash, signer crypto.Signer) (encoded []by
 		return nil, err
 	}
 	body := encoded[:len(encoded)-len(t.Signature)]
-	if t.Signature, err = signMessage(signer, append(BuildSigningPrefix(genesisHash), body...)); err != nil {
+	if t.Signature, err = SignMessage(signer, append(BuildSigningPrefix(genesisHash), body...)); err != nil {
 		return nil, err
 	}
 	return append(body, t.Signature[:]...), nil

@@ -3,12 +3,11 @@ package details
 import (
 	"crypto/cipher"
 	"crypto/hkdf"
-	"crypto/hpke"
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"marlowe.example/marrow/types"
@@ -20,22 +19,38 @@ const maxCachedCiphers = 4096
 var (
 	ErrNoKey         = errors.New("the details are encrypted to other keys")
 	ErrUndecryptable = errors.New("the details are malformed or belong to another transfer")
+	// ErrKeyUnavailable wraps a failure of a hardware module. It says nothing about the details, so try again.
+	ErrKeyUnavailable = errors.New("the decryption key is unavailable")
 )
 
-// Keyring decrypts details with a member's present and earlier keys. It is not safe for concurrent use.
+// Keyring decrypts details with a member's present and earlier keys. It is safe for concurrent use.
 type Keyring struct {
-	keys               []*types.PrivateKey
+	keys []*Key
+
+	mutex              sync.RWMutex
 	ciphersBySealedKey map[string]cipher.AEAD
 }
 
-// NewKeyring returns a keyring with keys, and with each earlier owner key that they
-// recover from handovers, which are in ledger order.
+// NewKeyring is NewKeyringWithKeys for owners' and holders' keys.
 func NewKeyring(keys []*types.PrivateKey, handovers []types.Ciphertext) *Keyring {
+	converted := make([]*Key, len(keys))
+	for index, key := range keys {
+		converted[index] = ConvertSigningKey(key)
+	}
+	return NewKeyringWithKeys(converted, handovers)
+}
+
+// NewKeyringWithKeys returns a keyring with keys, and with each earlier owner key that they
+// recover from handovers, which are in ledger order.
+func NewKeyringWithKeys(keys []*Key, handovers []types.Ciphertext) *Keyring {
 	keys = slices.Clone(keys)
 	for _, handover := range slices.Backward(handovers) {
 		for _, key := range keys {
-			if previous := openKeyHandover(handover, key); previous != nil {
-				keys = append(keys, previous)
+			if key.signingKey == nil {
+				continue
+			}
+			if previous := openKeyHandover(handover, key.signingKey); previous != nil {
+				keys = append(keys, ConvertSigningKey(previous))
 				break
 			}
 		}
@@ -47,38 +62,44 @@ func NewKeyring(keys []*types.PrivateKey, handovers []types.Ciphertext) *Keyring
 func (k *Keyring) DecryptDetails(transfer *types.Transfer) ([]byte, error) {
 	failure := ErrNoKey
 	for _, key := range k.keys {
-		sealedKey, content := findStanza(transfer.Details, key.PublicKey())
+		sealedKey, content := findStanza(transfer.Details, key.publicKey)
 		if sealedKey == "" {
 			continue
 		}
-		failure = ErrUndecryptable
 		nonce, sealed := []byte(content[:nonceBytes]), []byte(content[nonceBytes:])
-		if contentCipher, err := k.openContentKey(key, sealedKey); err == nil {
+		contentCipher, err := k.getContentCipher(key, sealedKey)
+		if err == nil {
 			if plaintext, err := contentCipher.Open(nil, nonce, sealed, buildAssociatedData(transfer)); err == nil {
 				return plaintext, nil
 			}
+		}
+		if errors.Is(err, ErrKeyUnavailable) {
+			failure = err
+		} else if !errors.Is(failure, ErrKeyUnavailable) {
+			failure = ErrUndecryptable
 		}
 	}
 	return nil, failure
 }
 
-func (k *Keyring) openContentKey(key *types.PrivateKey, sealedKey string) (cipher.AEAD, error) {
-	if cached := k.ciphersBySealedKey[sealedKey]; cached != nil {
+func (k *Keyring) getContentCipher(key *Key, sealedKey string) (cipher.AEAD, error) {
+	k.mutex.RLock()
+	cached := k.ciphersBySealedKey[sealedKey]
+	k.mutex.RUnlock()
+	if cached != nil {
 		return cached, nil
 	}
-	converted, err := kem.NewPrivateKey(x25519.EdPrivateKeyToX25519([]byte(key.Standard())))
-	if err != nil {
-		return nil, err
-	}
 	sealed := []byte(sealedKey)
-	contentKey, err := hpke.Open(converted, hpke.HKDFSHA256(), hpke.AES256GCM(), hpkeInfo, sealed)
+	contentKey, err := key.openContentKey(sealed)
 	if err != nil {
 		return nil, err
 	}
+	contentCipher, err := newContentCipher(contentKey)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
 	if len(k.ciphersBySealedKey) == maxCachedCiphers {
 		clear(k.ciphersBySealedKey)
 	}
-	contentCipher, err := newContentCipher(contentKey)
 	k.ciphersBySealedKey[string(sealed)] = contentCipher // sealedKey would retain the whole details.
 	return contentCipher, err
 }

@@ -37,7 +37,7 @@ type repayment struct {
 	app        *app.App
 	connection *app.Connection
 	member     string
-	key        *types.PrivateKey
+	key        types.Signer
 	// remaining are the transfers without an outcome, in their original order. Each element is
 	// a single transfer or an all-or-nothing transaction.
 	remaining [][]types.Transfer

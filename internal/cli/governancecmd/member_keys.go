@@ -88,8 +88,9 @@ func (k *keyChangeCommand) completeOperation(genesis *types.Genesis, member stri
 		}
 		k.Operation.OwnerKey, k.Operation.OwnerPolicy = key.PublicKey, key.Threshold
 		// A holder must not get the secret of another key, which may be a holder too.
-		if k.SigningKey != nil && key.Private != nil {
-			if k.Operation.KeyHandover, err = details.NewKeyHandover(k.SigningKey, key.Private); err != nil {
+		previous, _ := k.SigningKey.(*types.PrivateKey)
+		if next, _ := key.Signer.(*types.PrivateKey); previous != nil && next != nil {
+			if k.Operation.KeyHandover, err = details.NewKeyHandover(previous, next); err != nil {
 				return err
 			}
 		}

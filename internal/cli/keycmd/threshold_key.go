@@ -1,7 +1,6 @@
 package keycmd
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,25 +30,6 @@ type thresholdKeyFile struct {
 
 func newThresholdKeyFile(key *types.ThresholdKey) thresholdKeyFile {
 	return thresholdKeyFile{Version: thresholdKeyFileVersion, Scheme: thresholdKeyScheme, Key: key.PublicKey(), ThresholdKey: *key}
-}
-
-// MemberKey has either a private key or a threshold key.
-type MemberKey struct {
-	PublicKey types.PublicKey
-	Private   *types.PrivateKey
-	Threshold *types.ThresholdKey
-}
-
-func ReadMemberKey(path string) (MemberKey, error) {
-	private, err := home.ReadSigningKey(path)
-	if err == nil {
-		return MemberKey{PublicKey: private.PublicKey(), Private: private}, nil
-	}
-	threshold, thresholdErr := ReadThresholdKey(path)
-	if threshold == nil {
-		return MemberKey{}, cmp.Or(thresholdErr, err)
-	}
-	return MemberKey{PublicKey: threshold.PublicKey(), Threshold: threshold}, nil
 }
 
 // ReadThresholdKey returns nil if path is another kind of file.

@@ -73,7 +73,7 @@ func payFile(ctx context.Context, a *app.App, flags *payFlags) error {
 
 // preparePayments makes every check that precedes sending, and encrypts the details.
 func preparePayments(
-	ctx context.Context, a *app.App, c *app.Connection, flags *payFlags, key *types.PrivateKey,
+	ctx context.Context, a *app.App, c *app.Connection, flags *payFlags, key types.Signer,
 ) (*paymentRun, error) {
 	member, members, err := submit.IdentifyMember(ctx, c, key.PublicKey())
 	if err != nil {

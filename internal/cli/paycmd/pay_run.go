@@ -23,7 +23,7 @@ type paymentRun struct {
 	run.Run
 	app        *app.App
 	connection *app.Connection
-	key        *types.PrivateKey
+	key        types.Signer
 	results    app.OutputFile
 	// inputComment ends a status report, and identifies the answered file.
 	inputComment string

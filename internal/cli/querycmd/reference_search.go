@@ -7,8 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/app"
-	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/internal/cli/keycmd"
 )
 
 // maxListedMatches bounds the error for a reference that many payments share.
@@ -19,13 +20,13 @@ type referenceSearch struct {
 	keyPaths []string
 	times    app.TimeRangeFlags
 
-	keys  []*types.PrivateKey
+	keys  []*details.Key
 	query client.StatementQuery
 }
 
 func (s *referenceSearch) addFlags(a *app.App, command *cobra.Command) {
-	command.Flags().StringSliceVar(&s.keyPaths, "key", nil, "`FILE` with an owner's or a holder's key: if ID is "+
-		"unknown, search the member's payments for it as an EndToEndId, TxId or InstrId "+app.RepeatableUsage)
+	keycmd.AddDecryptionKeysFlag(command, &s.keyPaths, "key",
+		": if ID is unknown, search the member's payments for it as an EndToEndId, TxId or InstrId")
 	s.times.AddFlags(command)
 	a.AddTimeZoneFlag(command)
 }
@@ -38,7 +39,7 @@ func (s *referenceSearch) resolveFlags(a *app.App, member string) (err error) {
 	if s.keyPaths == nil && s.times != (app.TimeRangeFlags{}) {
 		return app.NewUsageError("--from, --to and --day limit the search of --key, which is missing")
 	}
-	s.keys, err = readReaderKeys(s.keyPaths)
+	s.keys, err = keycmd.ReadDecryptionKeys(s.keyPaths)
 	return err
 }
 
@@ -58,12 +59,16 @@ func (s *referenceSearch) findID(ctx context.Context, a *app.App, c *app.Connect
 	_, err = c.ReadStatement(ctx, s.query, func(*client.StatementOpening) error { return nil },
 		func(entry *client.Entry) error {
 			c.ResetTimeout()
-			if entry.From.Member == s.query.Member && reader.readDetails(entry).HasReference(reference) {
+			if entry.From.Member != s.query.Member {
+				return nil
+			}
+			decrypted, err := reader.readDetails(entry)
+			if decrypted.HasReference(reference) {
 				if id, matchCount = entry.ID, matchCount+1; matchCount <= maxListedMatches {
 					lines.WriteString("\n" + id + ": " + entry.Amount + " at " + app.FormatBlock(entry.AtBlock))
 				}
 			}
-			return nil
+			return err
 		})
 	if err == nil && matchCount > 1 {
 		err = app.NewUsageError("%d payments have the reference %q: pass one of their IDs, or a shorter period%s",

@@ -10,6 +10,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
 )
@@ -61,7 +62,7 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 		if (currency != "" || keyPaths != nil) && formatName != formatCamt053 {
 			return app.NewUsageError("--currency and --key need --format %s", formatCamt053)
 		}
-		keys, err := readReaderKeys(keyPaths)
+		keys, err := keycmd.ReadDecryptionKeys(keyPaths)
 		if err != nil {
 			return err
 		}
@@ -94,8 +95,7 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 	a.AddTimeZoneFlag(command)
 	app.AddChoiceFlag(command, &formatName, "format", "output `FORMAT`", "table", "csv", "json", formatCamt053)
 	app.AddCurrencyFlag(command, &currency)
-	command.Flags().StringSliceVar(&keyPaths, "key", nil,
-		"`FILE` with an owner's or a holder's key, which decrypts the parties and remittance texts "+app.RepeatableUsage)
+	keycmd.AddDecryptionKeysFlag(command, &keyPaths, "key", ", for the parties and remittance texts")
 	command.Flags().BoolVar(&isCSV, "csv", false, "the same as --format csv")
 	command.MarkFlagsMutuallyExclusive("csv", "format")
 	return command

@@ -93,7 +93,11 @@ func (s *camtStatement) writeEntry(_ io.Writer, entry *client.Entry) error {
 	if err != nil {
 		return fmt.Errorf("the payment that entry %s claims to return: %w", entry.Cursor, err)
 	}
-	return s.AddEntry(entry, s.details.readDetails(entry), returnedID)
+	decrypted, err := s.details.readDetails(entry)
+	if err != nil {
+		return err
+	}
+	return s.AddEntry(entry, decrypted, returnedID)
 }
 
 func (s *camtStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {

@@ -3,12 +3,10 @@ package querycmd
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/app"
-	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
 )
@@ -20,32 +18,18 @@ type detailsReader struct {
 	missingKeyCount, malformedCount int
 }
 
-func readReaderKeys(paths []string) (keys []*types.PrivateKey, err error) {
-	for _, path := range paths {
-		key, err := keycmd.ReadMemberKey(path)
-		if err != nil {
-			return nil, fmt.Errorf("--key: %w", err)
-		}
-		if key.Private == nil {
-			return nil, app.NewUsageError("--key %s is a threshold key, which has no secret: pass one holder's own key", path)
-		}
-		keys = append(keys, key.Private)
-	}
-	return keys, nil
-}
-
 func newDetailsReader(
-	ctx context.Context, c *app.Connection, name string, keys []*types.PrivateKey,
+	ctx context.Context, c *app.Connection, name string, keys []*details.Key,
 ) (*detailsReader, error) {
 	if name == types.DepositMember { // It is not in the registry, and has no key handovers.
-		return &detailsReader{keyring: details.NewKeyring(keys, nil)}, nil
+		return &detailsReader{keyring: details.NewKeyringWithKeys(keys, nil)}, nil
 	}
 	// Decryption authenticates a handover, so one from either branch of a fork is safe.
 	member, err := c.AcceptDisputes().GetMember(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	return &detailsReader{keyring: details.NewKeyring(keys, member.KeyHandovers)}, nil
+	return &detailsReader{keyring: details.NewKeyringWithKeys(keys, member.KeyHandovers)}, nil
 }
 
 func parseEntryTransfer(entry *client.Entry) (*types.Transfer, error) {
@@ -53,11 +37,14 @@ func parseEntryTransfer(entry *client.Entry) (*types.Transfer, error) {
 	return &types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: amount, Memo: entry.Memo, Details: entry.Details}, err
 }
 
-// readDetails never fails, because the payer chooses the bytes. Its result then has only the cause.
-func (r *detailsReader) readDetails(entry *client.Entry) iso20022.Details {
+// readDetails fails only if a key is unavailable. For bytes that it cannot read, which the payer chooses, its result has only the cause.
+func (r *detailsReader) readDetails(entry *client.Entry) (iso20022.Details, error) {
+	if entry.Details == "" {
+		return nil, nil
+	}
 	transfer, err := parseEntryTransfer(entry)
-	if entry.Details == "" || err != nil {
-		return nil
+	if err != nil {
+		return nil, err
 	}
 	var decoded iso20022.Details
 	plaintext, err := r.keyring.DecryptDetails(transfer)
@@ -66,13 +53,15 @@ func (r *detailsReader) readDetails(entry *client.Entry) iso20022.Details {
 	}
 	switch {
 	case err == nil:
-		return decoded
+		return decoded, nil
+	case errors.Is(err, details.ErrKeyUnavailable):
+		return nil, err
 	case errors.Is(err, details.ErrNoKey):
 		r.missingKeyCount++
 	default:
 		r.malformedCount++
 	}
-	return iso20022.NewUnreadableDetails(err)
+	return iso20022.NewUnreadableDetails(err), nil
 }
 
 func (r *detailsReader) printFailures(p *app.Printer) {

@@ -107,7 +107,7 @@ func SignOffline(a *app.App, s *Submission, offline OfflineSigning) error {
 		return app.NewUsageError("key %v is not in the genesis, and offline signing cannot ask a node for its member: pass --%s NAME",
 			key.PublicKey, offline.memberFlag)
 	}
-	s.SigningKey = key.Private
+	s.SigningKey = key.Signer
 	transaction, err := s.buildValidTransaction(genesis, member, cmp.Or(s.id, app.GenerateID()))
 	if err != nil {
 		return err
@@ -116,14 +116,14 @@ func SignOffline(a *app.App, s *Submission, offline OfflineSigning) error {
 	transaction.SelectFormat(types.ProtocolVersion(offline.protocolVersion))
 	if approvals != nil {
 		if approvals.IsSingleKey {
-			if err := transaction.Approve(genesis.Hash(), key.Private); err != nil {
+			if err := transaction.Approve(genesis.Hash(), key.Signer); err != nil {
 				return err
 			}
 			a.PrintNote("A signature for over 5 minutes is valid only if --key is the owner key of %s.", member.Name)
 		}
 		return printApprovalRequest(a, genesis, transaction, s.LegacyPayments)
 	}
-	signed, err := transaction.Sign(genesis.Hash(), key.Private)
+	signed, err := transaction.Sign(genesis.Hash(), key.Signer)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type Submission struct {
 	// FindIDOwner is set with DeriveID. It returns the only member that can have used the ID, or "".
 	FindIDOwner func(ctx context.Context, c *app.Connection) (string, error)
 	// SigningKey is set before build is called. It is nil for a threshold key.
-	SigningKey *types.PrivateKey
+	SigningKey types.Signer
 	// LegacyPayments are set by build, for the document of an offline signature.
 	LegacyPayments payment.LegacyPayments
 }
@@ -60,15 +60,16 @@ func (s *Submission) buildValidTransaction(genesis *types.Genesis, member *clien
 	return transaction, app.WithExitCode(app.ExitUsage, withExpiry.Validate())
 }
 
-func ReadSigningKey(path string) (*types.PrivateKey, error) {
+// ReadSigningKey loads the value of --key: a file or a PKCS#11 URI.
+func ReadSigningKey(path string) (types.Signer, error) {
 	key, err := keycmd.ReadMemberKey(path)
 	if err != nil {
 		return nil, fmt.Errorf("--key must be a file from 'marrow keys generate': %w", err)
 	}
-	if key.Private == nil {
+	if key.Signer == nil {
 		return nil, fmt.Errorf("%s is a threshold key: create a file for its holders with --sign-only or 'marrow tx sign', and pass it to 'marrow tx approve'", path)
 	}
-	return key.Private, nil
+	return key.Signer, nil
 }
 
 func AddKeyFlag(command *cobra.Command, path *string) {
@@ -135,7 +136,7 @@ func (s *Submission) identifySigner(ctx context.Context, c *app.Connection, key 
 }
 
 // settleItem returns the verified receipt of the submission's item.
-func settleItem(ctx context.Context, a *app.App, c *app.Connection, s *Submission, key *types.PrivateKey, result *ItemResult) (*types.Receipt, error) {
+func settleItem(ctx context.Context, a *app.App, c *app.Connection, s *Submission, key types.Signer, result *ItemResult) (*types.Receipt, error) {
 	var member *client.Member
 	var members *client.MemberList
 	err := ConfirmRefusal(ctx, a, c, func() (err error) {
@@ -186,7 +187,7 @@ func settleItem(ctx context.Context, a *app.App, c *app.Connection, s *Submissio
 	return receipt, nil
 }
 
-func executeItem(ctx context.Context, c *app.Connection, key *types.PrivateKey, transaction *types.Transaction, result *ItemResult) (*types.Receipt, error) {
+func executeItem(ctx context.Context, c *app.Connection, key types.Signer, transaction *types.Transaction, result *ItemResult) (*types.Receipt, error) {
 	outcomes, err := c.Execute(ctx, key, transaction)
 	if outcomes == nil {
 		return nil, err

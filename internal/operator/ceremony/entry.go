@@ -50,13 +50,17 @@ type Entry struct {
 }
 
 // SignEntry returns the entry of firm with ownerKey as its owner key.
-func SignEntry(firm Firm, ownerKey *types.PrivateKey) (*Entry, error) {
+func SignEntry(firm Firm, ownerKey types.Signer) (*Entry, error) {
 	firm.OwnerKey = ownerKey.PublicKey()
 	message, err := firm.encodeMessage()
 	if err = errors.Join(err, firm.validate()); err != nil {
 		return nil, err
 	}
-	return &Entry{Type: entryType, Version: entryVersion, Firm: firm, Signature: ownerKey.SignMessage(message)}, nil
+	signature, err := types.SignMessage(ownerKey, message)
+	if err != nil {
+		return nil, err
+	}
+	return &Entry{Type: entryType, Version: entryVersion, Firm: firm, Signature: signature}, nil
 }
 
 // ParseEntry decodes an entry and verifies its signature.
