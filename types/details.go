@@ -31,11 +31,11 @@ func (c *Ciphertext) UnmarshalText(text []byte) error {
 	return err
 }
 
-// WithoutDetails returns the content that identifies t, and that its receipt shows: t without
-// Details and SecondaryIDs.
+// WithoutDetails returns the content that identifies t: t without
+// Details, SecondaryIDs and Terms.
 func (t *Transfer) WithoutDetails() Transfer {
 	content := *t
-	content.Details, content.SecondaryIDs = "", SecondaryIDs{}
+	content.Details, content.SecondaryIDs, content.Terms = "", SecondaryIDs{}, Terms{}
 	return content
 }
 

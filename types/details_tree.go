@@ -9,7 +9,7 @@ import (
 	"marlowe.example/marrow/internal/base/multiproof"
 )
 
-// DetailsTree is the Merkle tree with one leaf per item of a block: HashDetails of a settled transfer's
+// DetailsTree is the Merkle tree with one leaf per item of a block: HashDetails of an applied item's
 // details, and otherwise zero. It has no leaves if all would be zero. The zero value is ready for use.
 type DetailsTree struct{ tree merkle.Tree }
 
@@ -23,7 +23,7 @@ func HashDetails(details []byte) Hash {
 
 // AddItem adds the item at index, which ascends with each call. Items without details may be skipped.
 func (t *DetailsTree) AddItem(index int, item *RawItem, outcome Outcome) {
-	if details := item.Details(); outcome == OutcomeSettled && len(details) > 0 {
+	if details := item.Details(); outcome.IsApplied() && len(details) > 0 {
 		t.padLeaves(index)
 		t.tree.Append(HashDetails(details))
 	}

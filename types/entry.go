@@ -62,7 +62,7 @@ const (
 // Entry is one double-entry movement of money.
 type Entry struct {
 	Height uint64
-	// Index orders a block's entries: penalties, then one index per item, then
+	// Index orders a block's entries: penalties, then one index per item, then one per later outcome, then
 	// payouts, then rewards. An item that moves no money leaves its index unused.
 	Index  uint32
 	Kind   EntryKind
@@ -79,9 +79,14 @@ type Entry struct {
 	Validator NodeID
 	// EvidenceIndex is a penalty's index in the block's Votes.Evidence.
 	EvidenceIndex uint32
+	// FirstHeight and FirstIndex are set for the entry of a LaterOutcome, and locate the item with its ID and memo.
+	FirstHeight uint64
+	FirstIndex  uint32
+	// IsGrouped is that of the LaterOutcome.
+	IsGrouped bool
 }
 
-// GetEntryIndex returns the entry index that belongs to the item at itemIndex.
+// GetEntryIndex returns the entry index that belongs to the item or later outcome whose leaf has itemIndex.
 func (r *Results) GetEntryIndex(itemIndex int) uint32 { return uint32(len(r.Penalties) + itemIndex) }
 
 func (p *Posting) buildEntry(kind EntryKind, height uint64, index uint32) Entry {
@@ -104,7 +109,7 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 		return Entry{}, false
 	}
 	index := r.GetEntryIndex(item.Index)
-	if item.Kind == ItemTransfer {
+	if item.Kind.IsPayment() {
 		t := item.Transfer()
 		return Entry{
 			Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount,
@@ -121,7 +126,7 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 	return Entry{}, false
 }
 
-// ListProtocolEntries returns the entries that belong to no item: the penalties,
+// ListProtocolEntries returns the entries that belong to no leaf: the penalties,
 // payouts and rewards of the block at height, by ascending index. The block has
 // itemCount items; r.Outcomes is not read.
 func (r *Results) ListProtocolEntries(height uint64, itemCount int) []Entry {
@@ -132,13 +137,13 @@ func (r *Results) ListProtocolEntries(height uint64, itemCount int) []Entry {
 		}
 	}
 	appendEntries(EntryPenalty, r.Penalties, 0)
-	appendEntries(EntryPayout, r.Payouts, itemCount)
-	appendEntries(EntryReward, r.Rewards, itemCount)
+	appendEntries(EntryPayout, r.Payouts, itemCount+len(r.Later))
+	appendEntries(EntryReward, r.Rewards, itemCount+len(r.Later))
 	return entries
 }
 
 // Entries yields the entries of a valid block by ascending index, which is the
-// order in which they were applied.
+// order in which they were applied. Those of later outcomes lack the fields that only their items have.
 func (b *Block) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		height, penaltyCount := b.Header.Height, len(b.Results.Penalties)
@@ -150,6 +155,12 @@ func (b *Block) Entries() iter.Seq[Entry] {
 		}
 		for item := range b.Items() {
 			if entry, hasEntry := b.Results.BuildItemEntry(height, &item); hasEntry && !yield(entry) {
+				return
+			}
+		}
+		for position := range b.Results.Later {
+			entry, hasEntry := b.Results.BuildLaterEntry(height, len(b.Results.Outcomes)+position, &b.Results.Later[position], nil)
+			if hasEntry && !yield(entry) {
 				return
 			}
 		}

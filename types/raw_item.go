@@ -7,24 +7,13 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-// ItemKind selects the fields of an item. The values are part of the transaction and receipt formats.
-type ItemKind uint8
-
-// The kinds of items.
-const (
-	ItemTransfer  ItemKind = 1
-	ItemOperation ItemKind = 3
-	// ItemSecondaryID is a further ID of the transfer before it, and moves no money.
-	ItemSecondaryID ItemKind = 4
-)
-
 // transferTailBytes covers the recipient's account number, the amount and the memo's length.
 const transferTailBytes = 4 + 8 + 2
 
 // RawItem is an item in a RawTransaction. Two items of one member have the same content
 // if Kind, Bytes and TransferBytes are equal.
 type RawItem struct {
-	// Bytes is the item's encoding without its kind, and without a transfer's details.
+	// Bytes is the item's encoding without its kind, its Terms and its details.
 	Bytes []byte
 	// Member is the name of the signing member.
 	Member []byte
@@ -33,10 +22,14 @@ type RawItem struct {
 	ID  []byte
 	// TransferBytes is set for a secondary ID, and is the Bytes of its transfer.
 	TransferBytes []byte
-	Kind          ItemKind
+	// Terms are those of the item, or of the payment that a secondary ID belongs to.
+	Terms Terms
+	Kind  ItemKind
+	// TransferKind is set for a secondary ID, and is the Transfer.Kind of its payment: zero for a plain transfer.
+	TransferKind ItemKind
 	// hasKindByte and hasTrailers are those of the transaction's format.
 	hasKindByte, hasTrailers bool
-	// The remaining fields are set only for a transfer.
+	// The remaining fields are set only if Kind.HasTransferFields.
 	FromNumber uint32
 	ToNumber   uint32
 	ToMember   []byte
@@ -48,7 +41,7 @@ type RawItem struct {
 // Details returns a transfer's encrypted details, which may be empty.
 func (i *RawItem) Details() []byte { return i.trailer[min(2, len(i.trailer)):] }
 
-// Memo returns the memo of an ItemTransfer.
+// Memo returns the memo of an item for which Kind.HasTransferFields holds.
 func (i *RawItem) Memo() []byte { return i.Bytes[1+len(i.ID)+5+len(i.ToMember)+transferTailBytes:] }
 
 // parseNext replaces i, which is the previous item or the result of newItemParser, by the item at the
@@ -64,7 +57,7 @@ func (i *RawItem) parseNext(data []byte) (rest []byte, isComplete bool) {
 	idEnd := 1 + int(data[0])
 	i.ID = data[1:idEnd]
 	switch i.Kind {
-	case ItemTransfer:
+	case ItemTransfer, ItemHold, ItemQueued, ItemAccept, ItemReject, ItemCancel, ItemRecall, ItemRecallRefusal:
 		if len(data) <= idEnd+4 {
 			return nil, false
 		}
@@ -73,17 +66,20 @@ func (i *RawItem) parseNext(data []byte) (rest []byte, isComplete bool) {
 			return nil, false
 		}
 		if previousKind != ItemTransfer {
-			i.TransferBytes = nil
+			i.TransferBytes, i.TransferKind, i.Terms = nil, 0, Terms{}
 		}
 		fields := (*[transferTailBytes]byte)(data[tail:])
 		i.FromNumber, i.ToMember = binary.BigEndian.Uint32(data[idEnd:]), data[idEnd+5:tail]
 		i.ToNumber, i.Amount = binary.BigEndian.Uint32(fields[:]), binary.BigEndian.Uint64(fields[4:])
+		if i.Kind != ItemTransfer {
+			return i.parseTerms(data[len(i.Bytes):])
+		}
 		if i.hasTrailers {
 			return i.parseTrailer(data[len(i.Bytes):])
 		}
 	case ItemSecondaryID:
-		if previousKind == ItemTransfer {
-			i.TransferBytes = i.Bytes
+		if previousKind != ItemSecondaryID {
+			i.TransferBytes, i.TransferKind = i.Bytes, previousKind.getExtendedKind()
 		}
 		i.Bytes, i.FromNumber, i.ToNumber, i.ToMember, i.Amount, i.trailer = data[:idEnd], 0, 0, nil, 0, nil
 	default:
@@ -107,6 +103,17 @@ func (i *RawItem) parseLastField(data []byte, offset int) bool {
 	return true
 }
 
+func (i *RawItem) parseTerms(data []byte) (rest []byte, isComplete bool) {
+	sizeBytes := i.Kind.MeasureTerms()
+	if len(data) < sizeBytes {
+		return nil, false
+	}
+	if i.Terms = i.Kind.DecodeTerms(data); i.hasTrailers {
+		return i.parseTrailer(data[sizeBytes:])
+	}
+	return data[sizeBytes:], true
+}
+
 func (i *RawItem) parseTrailer(data []byte) (rest []byte, isComplete bool) {
 	var details cryptobyte.String
 	input := cryptobyte.String(data)
@@ -117,9 +124,9 @@ func (i *RawItem) parseTrailer(data []byte) (rest []byte, isComplete bool) {
 
 // describeIncomplete returns the error for the item at index, for which parseNext has failed.
 func (i *RawItem) describeIncomplete(index int) error {
-	if i.hasKindByte && i.Kind != ItemTransfer && i.Kind != ItemSecondaryID {
-		const format = "item %d: kind is %d, expected %d for a transfer or %d for a secondary ID"
-		return fmt.Errorf(format, index, i.Kind, ItemTransfer, ItemSecondaryID)
+	if i.hasKindByte && !i.Kind.HasTransferFields() && i.Kind != ItemSecondaryID {
+		const format = "item %d: kind is %d, expected %d for a transfer, or %d to %d"
+		return fmt.Errorf(format, index, i.Kind, ItemTransfer, ItemSecondaryID, ItemRecallRefusal)
 	}
 	return errTruncatedTransaction
 }
@@ -128,12 +135,13 @@ func (i *RawItem) decodeOperation() (*Operation, error) {
 	return decodeOperation(string(i.ID), i.Bytes[1+len(i.ID)+2:])
 }
 
-// Transfer copies the fields of a transfer, or of the transfer that a secondary ID belongs to.
+// Transfer copies an item with the fields of a transfer, or the payment that a secondary ID belongs to.
 // It leaves SecondaryIDs empty, which RawTransaction.DecodeTransfers sets.
 func (i *RawItem) Transfer() Transfer {
 	if i.Kind == ItemSecondaryID {
 		transfer := RawItem{Member: i.Member, Kind: ItemTransfer}
 		transfer.parseNext(i.TransferBytes)
+		transfer.Kind, transfer.Terms = i.TransferKind, i.Terms
 		return transfer.copyTransfer()
 	}
 	return i.copyTransfer()
@@ -147,6 +155,8 @@ func (i *RawItem) copyTransfer() Transfer {
 		Amount:  i.Amount,
 		Memo:    string(i.Memo()),
 		Details: Ciphertext(i.Details()),
+		Kind:    i.Kind.getExtendedKind(),
+		Terms:   i.Terms,
 	}
 }
 

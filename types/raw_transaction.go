@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -34,8 +35,10 @@ type RawTransaction struct {
 	Expiry time.Time
 	// ItemCount includes the SecondaryIDCount secondary IDs.
 	ItemCount, SecondaryIDCount int
-	IsAtomic                    bool
-	IsOperation                 bool
+	// ExtendedCount is the number of items of the extended kinds, of which ResolutionCount are resolutions.
+	ExtendedCount, ResolutionCount int
+	IsAtomic                       bool
+	IsOperation                    bool
 	// HasDetails is set if at least one transfer has details.
 	HasDetails bool
 	// HasItemKinds is set for transfers in the format of Rules.HasItemKinds.
@@ -79,6 +82,10 @@ func (r *RawTransaction) Parse(data []byte) (rest []byte, err error) {
 			_, err = item.decodeOperation()
 		case ItemSecondaryID:
 			r.SecondaryIDCount++
+		default:
+			r.countKind(item.Kind)
+			err = cmp.Or(validateFields(item.Kind, item.FromNumber, item.ToMember, item.ToNumber, item.Amount, item.Memo()),
+				item.Kind.validateTerms(item.Terms), item.Kind.validateInEnvelope(item.Terms, r.Expiry, r.IsAtomic))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("item %d: %w", index, err)
@@ -106,11 +113,23 @@ func (r *RawTransaction) ParseValidated(data []byte) (rest []byte, err error) {
 		if rest, isComplete = item.parseNext(rest); !isComplete {
 			return nil, item.describeIncomplete(index)
 		}
-		if item.Kind == ItemSecondaryID {
-			r.SecondaryIDCount++
+		if item.Kind != ItemTransfer {
+			r.countKind(item.Kind)
 		}
 	}
 	return r.setBytes(data, rest)
+}
+
+func (r *RawTransaction) countKind(kind ItemKind) {
+	if kind == ItemSecondaryID {
+		r.SecondaryIDCount++
+	}
+	if kind.IsExtended() {
+		r.ExtendedCount++
+	}
+	if kind.IsResolution() {
+		r.ResolutionCount++
+	}
 }
 
 func (r *RawTransaction) readExpiryMillis(data []byte) int64 {
@@ -152,7 +171,7 @@ func (r *RawTransaction) parseEnvelope(data []byte) bool {
 	format := data[0] &^ formatFlags
 	r.HasDetails = data[0]&formatDetailsFlag != 0
 	r.IsAtomic, r.IsOperation = format == formatLegacyAtomic || format == formatAtomicItems, format == formatOperation
-	r.HasItemKinds, r.SecondaryIDCount = HasItemKinds(format), 0
+	r.HasItemKinds, r.SecondaryIDCount, r.ExtendedCount, r.ResolutionCount = HasItemKinds(format), 0, 0, 0
 	r.Key, r.Member = (*PublicKey)(data[1:]), data[memberOffset+1:memberEnd]
 	r.ItemCount, r.approvals = int(binary.BigEndian.Uint16(data[memberEnd+8:])), nil
 	if data[0]&formatApprovalsFlag == 0 {

@@ -21,20 +21,26 @@ type Receipt struct {
 	Member string `json:"member"`
 	ID     string `json:"id"`
 	// SecondaryID is set in the receipt of a secondary ID. Index and Path are then those of its item,
-	// and the other fields those of the settled transfer that has used it.
+	// and the other fields those of the payment that has used it.
 	SecondaryID string `json:"secondary_id,omitzero"`
 	// Key signed the item. It is zero unless the block has Rules.HasOutcomeKeys.
 	Key PublicKey `json:"key,omitzero"`
 	// From, To, Amount and Memo are set for a transfer, and Operation otherwise.
-	From      Account    `json:"from,omitzero"`
-	To        Account    `json:"to,omitzero"`
-	Amount    string     `json:"amount,omitzero"`
-	Memo      string     `json:"memo,omitzero"`
-	Operation *Operation `json:"operation,omitzero"`
-	Status    Status     `json:"status"`
-	Reason    string     `json:"reason,omitzero"`
-	Height    uint64     `json:"height"`
-	BlockTime time.Time  `json:"block_time"`
+	From   Account `json:"from,omitzero"`
+	To     Account `json:"to,omitzero"`
+	Amount string  `json:"amount,omitzero"`
+	Memo   string  `json:"memo,omitzero"`
+	// Kind and Terms are those of Transfer. The ReasonCode of a rejected hold is the payee's.
+	Kind ItemKind `json:"kind,omitzero"`
+	Terms
+	// FirstHeight and FirstIndex are set in the receipt of a LaterOutcome, and locate the payment's item.
+	FirstHeight uint64     `json:"first_height,omitzero"`
+	FirstIndex  uint32     `json:"first_index,omitzero"`
+	Operation   *Operation `json:"operation,omitzero"`
+	Status      Status     `json:"status"`
+	Reason      string     `json:"reason,omitzero"`
+	Height      uint64     `json:"height"`
+	BlockTime   time.Time  `json:"block_time"`
 	// Index is the item's index in the block's outcome tree, and Path the
 	// siblings from that leaf up to the root.
 	Index uint32 `json:"index"`
@@ -52,7 +58,7 @@ type Receipt struct {
 const leafKeyFlag = 0x80
 
 // HashOutcome returns the item's leaf in the outcome tree of a block with rules. It
-// reads only Member, Key, Kind, Bytes and TransferBytes.
+// reads only Member, Key, Kind, Bytes, Terms, TransferKind and TransferBytes.
 func (i *RawItem) HashOutcome(rules *Rules, outcome Outcome) Hash {
 	return i.hashLeaf(rules.HasOutcomeKeys, outcome)
 }
@@ -73,7 +79,13 @@ func (i *RawItem) appendLeaf(output []byte, hasKey bool, outcome Outcome) []byte
 	} else {
 		output = append(output, byte(i.Kind), byte(outcome))
 	}
-	if output = append(appendShortText(output, i.Member), i.Bytes...); i.Kind == ItemSecondaryID {
+	switch output = append(appendShortText(output, i.Member), i.Bytes...); {
+	case i.Kind == ItemTransfer:
+	case i.Kind != ItemSecondaryID:
+		output = i.Kind.AppendTerms(output, i.Terms)
+	case i.TransferKind != 0:
+		output = i.TransferKind.AppendTerms(append(append(output, i.TransferBytes...), byte(i.TransferKind)), i.Terms)
+	default:
 		output = append(output, i.TransferBytes...)
 	}
 	return output
@@ -81,9 +93,12 @@ func (i *RawItem) appendLeaf(output []byte, hasKey bool, outcome Outcome) []byte
 
 // BuildOutcomeTree returns the tree whose root is a valid block's OutcomeRoot.
 func BuildOutcomeTree(block *Block) *merkle.Tree {
-	leaves := make([][32]byte, 0, len(block.Results.Outcomes))
+	leaves := make([][32]byte, 0, block.Results.CountLeaves())
 	for item := range block.Items() {
 		leaves = append(leaves, item.HashOutcome(block.Header.Rules(), item.Outcome))
+	}
+	for position := range block.Results.Later {
+		leaves = append(leaves, block.Results.Later[position].HashOutcome())
 	}
 	return merkle.Build(leaves)
 }
@@ -111,6 +126,7 @@ func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]by
 	transfer := item.Transfer()
 	receipt.Member, receipt.ID, receipt.From, receipt.To = transfer.From.Member, transfer.ID, transfer.From, transfer.To
 	receipt.Amount, receipt.Memo = FormatAmount(transfer.Amount, genesis.Decimals), transfer.Memo
+	receipt.Kind, receipt.Terms = transfer.Kind, transfer.Terms
 	return receipt
 }
 
@@ -149,7 +165,14 @@ func (r *Receipt) HashOutcome(decimals uint8) (Hash, error) {
 	if err != nil {
 		return Hash{}, err
 	}
-	return item.hashLeaf(r.Key != PublicKey{}, outcome), nil
+	hasKey := r.Key != PublicKey{}
+	if r.FirstHeight == 0 && r.FirstIndex == 0 {
+		return item.hashLeaf(hasKey, outcome), nil
+	}
+	later := LaterOutcome{Outcome: outcome, ReasonCode: r.ReasonCode}
+	later.Kind, later.FirstHeight, later.FirstIndex = item.Kind, r.FirstHeight, r.FirstIndex
+	later.FirstLeaf = item.hashLeaf(hasKey, item.Kind.GetOpenOutcome())
+	return later.HashOutcome(), later.validateOutcome()
 }
 
 // GetProvenID returns the ID whose first use the receipt proves: SecondaryID, or else ID.
@@ -157,35 +180,42 @@ func (r *Receipt) GetProvenID() string { return cmp.Or(r.SecondaryID, r.ID) }
 
 // ParseOutcome returns the outcome of the item with GetProvenID.
 func (r *Receipt) ParseOutcome() (outcome Outcome, err error) {
-	if r.SecondaryID != "" {
-		outcome = OutcomeSecondaryIDUsed
-	} else if r.Reason != "" {
-		outcome, err = ParseOutcome(r.Reason)
+	if outcome, err = ParseStatus(r.Status, r.Reason); err != nil || r.SecondaryID == "" {
+		return outcome, err
 	}
-	if err == nil && (!outcome.IsFirstUse() || r.Status != outcome.Status() || r.Reason != outcome.Reason()) {
-		err = fmt.Errorf("status %.32q with reason %q is not an outcome that has a receipt", r.Status, r.Reason)
+	if !outcome.IsApplied() {
+		return 0, fmt.Errorf("status %q is not an outcome that has a receipt of a secondary ID", r.Status)
 	}
-	return outcome, err
+	return outcome.GetSecondaryOutcome(), nil
 }
 
 // HasItem reports whether the receipt is that of an item with the content of item.
 func (r *Receipt) HasItem(decimals uint8, item *RawItem) bool {
 	own, err := r.buildItem(decimals)
-	return err == nil && own.Kind == item.Kind &&
+	return err == nil && own.Kind == item.Kind && own.TransferKind == item.TransferKind &&
 		bytes.Equal(own.Bytes, item.Bytes) && bytes.Equal(own.TransferBytes, item.TransferBytes)
 }
 
 // buildItem returns the fields of the item with GetProvenID that its leaf covers.
 func (r *Receipt) buildItem(decimals uint8) (item RawItem, err error) {
-	item = RawItem{Member: []byte(r.Member), Key: &r.Key, Kind: ItemTransfer}
+	item = RawItem{Member: []byte(r.Member), Key: &r.Key, Kind: cmp.Or(r.Kind, ItemTransfer), Terms: r.getItemTerms()}
 	switch item.Bytes, err = r.encodeItem(decimals); {
 	case r.Operation != nil:
 		item.Kind = ItemOperation
 	case r.SecondaryID != "":
 		item.Kind, item.Bytes, item.TransferBytes = ItemSecondaryID, appendShortText(nil, r.SecondaryID), item.Bytes
-		err = cmp.Or(err, ValidateID(r.SecondaryID))
+		item.TransferKind, err = r.Kind, cmp.Or(err, ValidateID(r.SecondaryID))
 	}
 	return item, err
+}
+
+// getItemTerms returns the Terms that the item has signed.
+func (r *Receipt) getItemTerms() Terms {
+	terms := r.Terms
+	if r.FirstHeight != 0 {
+		terms.ReasonCode = ReasonCode{}
+	}
+	return terms
 }
 
 func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {
@@ -193,7 +223,7 @@ func (r *Receipt) encodeItem(decimals uint8) ([]byte, error) {
 		transfer, err := r.ParseTransfer(decimals)
 		return transfer.AppendItem(make([]byte, 0, 2*MaxIDBytes)), err
 	}
-	hasTransferFields := r.From != (Account{}) || r.To != (Account{}) || r.Amount != "" || r.Memo != ""
+	hasTransferFields := r.From != (Account{}) || r.To != (Account{}) || r.Amount != "" || r.Memo != "" || r.Kind != 0 || r.Terms != (Terms{})
 	if r.Operation.ID != r.ID || hasTransferFields || r.SecondaryID != "" {
 		return nil, errors.New("the receipt of an operation must have the operation's ID and no transfer fields")
 	}
@@ -212,6 +242,6 @@ func (r *Receipt) ParseTransfer(decimals uint8) (Transfer, error) {
 	if r.From.Member != r.Member {
 		return Transfer{}, fmt.Errorf("account %v does not belong to member %.64q", r.From, r.Member)
 	}
-	transfer := Transfer{ID: r.ID, From: r.From, To: r.To, Amount: amount, Memo: r.Memo}
+	transfer := Transfer{ID: r.ID, From: r.From, To: r.To, Amount: amount, Memo: r.Memo, Kind: r.Kind, Terms: r.getItemTerms()}
 	return transfer, transfer.Validate()
 }

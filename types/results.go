@@ -1,6 +1,8 @@
 package types
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,6 +46,24 @@ const (
 	OutcomeSecondaryIDUsed
 )
 
+// The outcomes of the extended kinds.
+const (
+	// OutcomeReserved and OutcomeQueued are those of an open payment, which gets a LaterOutcome.
+	OutcomeReserved Outcome = 32 + iota
+	OutcomeQueued
+	// OutcomeRejectedByPayee and OutcomeCanceled are only later outcomes.
+	OutcomeRejectedByPayee
+	OutcomeCanceled
+	// OutcomeTimedOut is a later outcome, or the only one of a payment whose block is after its deadline.
+	OutcomeTimedOut
+	OutcomeUnknownPayment
+	OutcomeNotAuthorized
+	// OutcomeSecondaryIDReserved and OutcomeSecondaryIDQueued are those of the secondary IDs of an open payment.
+	// They stay used whatever its later outcome, which only the payment's own ID has.
+	OutcomeSecondaryIDReserved
+	OutcomeSecondaryIDQueued
+)
+
 type outcomeText struct{ name, description string }
 
 var outcomeTexts = [...]outcomeText{
@@ -60,7 +80,7 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeDepositOutOfBounds: {"deposit_out_of_bounds", "the deposit would be outside the network's bounds"},
 	OutcomeStakeConcentration: {"stake_concentration", "one key could control too much of the stake, so an approve-stake proposal must pass first"},
 	OutcomeLastValidator:      {"last_validator", "the withdrawal would empty the validator set"},
-	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, keys, nodes, proposals or withdrawals in progress would be exceeded"},
+	OutcomeLimitExceeded:      {"limit_exceeded", "a limit on members, accounts, keys, nodes, proposals, withdrawals in progress or open payments would be exceeded"},
 	OutcomeRateLimited:        {"rate_limited", "the member has changed its stake or its owner key too often in recent blocks"},
 	OutcomeMemberSuspended:    {"member_suspended", "a proposal has suspended the member"},
 	OutcomeKeyLimitExceeded:   {"key_limit_exceeded", "the payment key's limit on accounts, on one transfer or on 24 hours forbids the transfer"},
@@ -73,19 +93,29 @@ var outcomeTexts = [...]outcomeText{
 	OutcomeDuplicatePayment:   {"duplicate_payment", "the member has already used a secondary ID of the transfer"},
 	OutcomeSecondaryIDUnused:  {"secondary_id_unused", "the transfer did not settle, so its secondary ID is not used"},
 	OutcomeSecondaryIDUsed:    {"secondary_id_used", "the transfer has settled, and has used its secondary ID"},
+
+	OutcomeReserved:            {"reserved", "the amount is reserved until the payee answers or the deadline passes"},
+	OutcomeQueued:              {"queued", "the payment waits for funds until its deadline"},
+	OutcomeRejectedByPayee:     {"rejected_by_payee", "the payee has rejected the hold"},
+	OutcomeCanceled:            {"canceled", "the payer has removed the payment from the queue"},
+	OutcomeTimedOut:            {"timed_out", "the payment did not settle by its deadline"},
+	OutcomeUnknownPayment:      {"unknown_payment", "the payment is not open: it has a final outcome, or is in no block yet"},
+	OutcomeNotAuthorized:       {"not_authorized", "only its payee can accept or reject a hold, and only its payer can cancel a queued payment"},
+	OutcomeSecondaryIDReserved: {"secondary_id_reserved", "the hold is reserved, and has used its secondary ID"},
+	OutcomeSecondaryIDQueued:   {"secondary_id_queued", "the payment is queued, and has used its secondary ID"},
 }
 
 // ParseOutcome is the inverse of Outcome.String.
 func ParseOutcome(name string) (Outcome, error) {
 	index := slices.IndexFunc(outcomeTexts[:], func(candidate outcomeText) bool { return candidate.name == name })
-	if index < 0 {
+	if index < 0 || name == "" {
 		return 0, fmt.Errorf("outcome %.32q is unknown", name)
 	}
 	return Outcome(index), nil
 }
 
 func (o Outcome) getText() outcomeText {
-	if int(o) >= len(outcomeTexts) {
+	if int(o) >= len(outcomeTexts) || outcomeTexts[o].name == "" {
 		return outcomeText{fmt.Sprintf("outcome_%d", uint8(o)), "the outcome code is unknown"}
 	}
 	return outcomeTexts[o]
@@ -100,22 +130,60 @@ func (o Outcome) Description() string { return o.getText().description }
 // IsFirstUse reports whether the item is the one that has used its ID, and so has a receipt.
 func (o Outcome) IsFirstUse() bool { return o != OutcomeDuplicate && o != OutcomeSecondaryIDUnused }
 
-// IsRejection reports whether the item has used its ID and changed nothing else.
-func (o Outcome) IsRejection() bool {
-	return o.IsFirstUse() && o != OutcomeSettled && o != OutcomeSecondaryIDUsed
+// IsRejection reports whether the item has used its ID, and has the status rejected.
+func (o Outcome) IsRejection() bool { return o.IsFirstUse() && o.Status() == StatusRejected }
+
+// IsOpen reports whether the item is a payment that will get a LaterOutcome.
+func (o Outcome) IsOpen() bool { return o == OutcomeReserved || o == OutcomeQueued }
+
+// IsApplied reports whether an item other than a secondary ID has settled or is open.
+func (o Outcome) IsApplied() bool { return o == OutcomeSettled || o.IsOpen() }
+
+// GetSecondaryOutcome returns the outcome of the secondary IDs of a payment with the first outcome o.
+func (o Outcome) GetSecondaryOutcome() Outcome {
+	switch o {
+	case OutcomeSettled:
+		return OutcomeSecondaryIDUsed
+	case OutcomeReserved:
+		return OutcomeSecondaryIDReserved
+	case OutcomeQueued:
+		return OutcomeSecondaryIDQueued
+	}
+	return OutcomeSecondaryIDUnused
 }
 
-// Status returns the final status of an item for which IsFirstUse holds.
+// Status returns the status of an item for which IsFirstUse holds.
 func (o Outcome) Status() Status {
-	if o == OutcomeSettled || o == OutcomeSecondaryIDUsed {
+	switch o {
+	case OutcomeSettled, OutcomeSecondaryIDUsed:
 		return StatusSettled
+	case OutcomeReserved, OutcomeSecondaryIDReserved:
+		return StatusReserved
+	case OutcomeQueued, OutcomeSecondaryIDQueued:
+		return StatusQueued
+	case OutcomeCanceled:
+		return StatusCanceled
+	case OutcomeTimedOut:
+		return StatusTimedOut
 	}
 	return StatusRejected
 }
 
-// Reason returns the outcome's name, or "" if its Status is settled.
+// ParseStatus returns the outcome that has a receipt with status and reason. It is not that of a secondary ID.
+func ParseStatus(status Status, reason string) (Outcome, error) {
+	if status == StatusSettled && reason == "" {
+		return OutcomeSettled, nil
+	}
+	outcome, err := ParseOutcome(cmp.Or(reason, string(status)))
+	if err != nil || !outcome.IsFirstUse() || status != outcome.Status() || reason != outcome.Reason() {
+		return 0, fmt.Errorf("status %.32q with reason %.32q is not an outcome that has a receipt", status, reason)
+	}
+	return outcome, nil
+}
+
+// Reason returns the outcome's name if its Status is rejected, and otherwise "".
 func (o Outcome) Reason() string {
-	if o.Status() == StatusSettled {
+	if o.Status() != StatusRejected {
 		return ""
 	}
 	return o.String()
@@ -124,14 +192,29 @@ func (o Outcome) Reason() string {
 // Status is what is known about a member's ID.
 type Status string
 
-// The statuses. Only settled and rejected items have receipts.
+// The statuses. All but unknown, pending and expired have receipts.
 const (
 	StatusUnknown  Status = "unknown"
 	StatusPending  Status = "pending"
 	StatusSettled  Status = "settled"
 	StatusRejected Status = "rejected"
 	StatusExpired  Status = "expired"
+	StatusReserved Status = "reserved"
+	StatusQueued   Status = "queued"
+	StatusCanceled Status = "canceled"
+	StatusTimedOut Status = "timed_out"
 )
+
+// IsOpen reports whether s is that of a payment with a first outcome and no final one.
+func (s Status) IsOpen() bool { return s == StatusReserved || s == StatusQueued }
+
+// IsFinal reports whether s has a receipt, and never changes.
+func (s Status) IsFinal() bool {
+	return s == StatusSettled || s == StatusRejected || s == StatusCanceled || s == StatusTimedOut
+}
+
+// HasReceipt reports whether s is open or final.
+func (s Status) HasReceipt() bool { return s.IsOpen() || s.IsFinal() }
 
 // Posting is the compact form of an entry that does not come from a transfer.
 type Posting struct {
@@ -155,7 +238,9 @@ func (p *Posting) Code(c *codec.Coder) {
 // Results is what executing a block decided.
 type Results struct {
 	// Outcomes has one element per item, in block order.
-	Outcomes  []Outcome
+	Outcomes []Outcome
+	// Later has the final outcomes of open payments. The leaf of Later[i] has the index len(Outcomes)+i.
+	Later     []LaterOutcome
 	Penalties []Posting
 	Deposits  []Posting
 	Payouts   []Posting
@@ -168,16 +253,21 @@ type Results struct {
 
 // resultsLayoutWithRoot starts the encoding if HasDetailsRootField is set. The earlier
 // layout starts with 0, the high byte of the number of outcomes.
-const resultsLayoutWithRoot = 1
+// resultsLayoutWithLater replaces it if Later is not empty, which then ends the encoding.
+const resultsLayoutWithRoot, resultsLayoutWithLater = 1, 2
 
 // Code defines the binary layout.
 func (r *Results) Code(c *codec.Coder) {
+	layout := uint8(resultsLayoutWithRoot)
 	if c.IsDecoding() {
-		r.HasDetailsRootField = c.PeekUint8() == resultsLayoutWithRoot
+		layout, r.Later = c.PeekUint8(), nil
+		r.HasDetailsRootField = layout == resultsLayoutWithRoot || layout == resultsLayoutWithLater
+	} else if len(r.Later) > 0 {
+		layout = resultsLayoutWithLater
 	}
 	deposits := r.Deposits
 	if r.HasDetailsRootField {
-		c.Uint8(new(uint8(resultsLayoutWithRoot)))
+		c.Uint8(&layout)
 		r.DetailsRoot.Code(c)
 	} else {
 		deposits = appendRootPosting(deposits, r.DetailsRoot)
@@ -189,6 +279,11 @@ func (r *Results) Code(c *codec.Coder) {
 	}
 	for _, postings := range []*[]Posting{&r.Penalties, &deposits, &r.Payouts, &r.Rewards} {
 		codec.Slice(c, postings, MaxValidators)
+	}
+	if layout == resultsLayoutWithLater {
+		if codec.Slice(c, &r.Later, MaxLaterOutcomesPerBlock); len(r.Later) == 0 {
+			c.Fail(errors.New("results of layout 2 have no later outcome"))
+		}
 	}
 	if c.IsDecoding() && r.HasDetailsRootField {
 		r.Deposits = deposits

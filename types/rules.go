@@ -87,6 +87,8 @@ type Rules struct {
 	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
 	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
 	HasItemKinds bool
+	// HasOpenPayments is set if a transaction can have items of the extended kinds.
+	HasOpenPayments bool
 	// HasSectionParts is set if the state root commits to the deltas and the page hashes by ranges of pages, so that
 	// the proof of a balance stays small. The deltas then have an entry count for each balance, and snapshots pack pages.
 	HasSectionParts bool

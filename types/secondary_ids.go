@@ -30,6 +30,9 @@ func (t *Transfer) CountItems() int { return 1 + len(t.SecondaryIDs.List()) }
 
 func (t *Transfer) validateSecondaryIDs() error {
 	ids := t.SecondaryIDs.List()
+	if len(ids) > 0 && !t.GetKind().IsPayment() {
+		return fmt.Errorf("an item of the kind %v cannot have secondary IDs", t.Kind)
+	}
 	for index, id := range ids {
 		if err := ValidateID(id); err != nil {
 			return fmt.Errorf("secondary %w", err)
@@ -51,8 +54,11 @@ func (r *RawTransaction) validateSecondaryIDs() error {
 	ids := make([][]byte, 0, 1+MaxSecondaryIDs)
 	for index, item := range r.Items() {
 		switch {
+		case item.Kind.IsPayment():
+			ids = ids[:0]
 		case item.Kind != ItemSecondaryID:
 			ids = ids[:0]
+			continue
 		case len(ids) == 0 || len(ids) == cap(ids):
 			const format = "item %d: a secondary ID must follow a transfer, which can have at most %d"
 			return fmt.Errorf(format, index, MaxSecondaryIDs)
@@ -68,10 +74,10 @@ func (r *RawTransaction) validateSecondaryIDs() error {
 func (r *RawTransaction) DecodeTransfers() (transfers []Transfer) {
 	transferIndex := 0
 	for index, item := range r.Items() {
-		switch item.Kind {
-		case ItemTransfer:
+		switch {
+		case item.Kind.HasTransferFields():
 			transfers, transferIndex = append(transfers, item.Transfer()), index
-		case ItemSecondaryID:
+		case item.Kind == ItemSecondaryID:
 			transfers[len(transfers)-1].SecondaryIDs[index-transferIndex-1] = string(item.ID)
 		}
 	}

@@ -43,7 +43,7 @@ func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
 		`"t" repeats`:                        encodeItems(5, transfer, []byte("\x04\x01t")),
 		"ID has 0 bytes":                     encodeItems(4, transfer, []byte("\x04\x00")),
 		"kind is 3":                          encodeItems(4, operation),
-		"kind is 5":                          encodeItems(4, transfer, []byte("\x05\x01x")),
+		"kind is 12":                         encodeItems(4, transfer, []byte("\x0c\x01x")),
 		"format is 6":                        encodeItems(6, transfer),
 		"transfer count is 1025":             encodeItems(4, slices.Repeat([][]byte{transfer}, 1025)...),
 		"item count is 3073":                 encodeItems(4, append(largest, transfer)...),

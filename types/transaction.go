@@ -43,10 +43,14 @@ const (
 	formatFlags       = formatApprovalsFlag | formatDetailsFlag
 )
 
+// ErrLegacyKind reports an item of an extended kind in a transaction for a network that has none.
+var ErrLegacyKind = errors.New("holds, queued payments and recalls need protocol version 5")
+
 var errZeroAmount = errors.New("amount must be positive")
 
 // Transfer moves Amount minor units. From belongs to the signing member, which
-// chooses an ID that is unique among all its transfers and operations.
+// chooses an ID that is unique among all its transfers and operations. With a Kind, it is a hold, a queued
+// payment, a resolution or a message.
 type Transfer struct {
 	ID     string
 	From   Account
@@ -59,12 +63,23 @@ type Transfer struct {
 	// SecondaryIDs make the ledger reject the transfer as a duplicate if its member has used one of them.
 	// Only a transfer that is not rejected uses them. They are signed, but are not part of the transfer's item.
 	SecondaryIDs SecondaryIDs `json:",omitzero"`
+	// Kind is zero for a plain transfer, or else an extended kind. NewAccept and the functions after it
+	// build the kinds that are not payments.
+	Kind ItemKind `json:",omitzero"`
+	Terms
 }
+
+// GetKind returns the kind of the item of t.
+func (t *Transfer) GetKind() ItemKind { return cmp.Or(t.Kind, ItemTransfer) }
 
 // Validate makes the checks that need no ledger state.
 func (t *Transfer) Validate() error {
-	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member), validatePayment(t.To.Member, t.Amount, t.Memo),
-		validateDetailsLength(len(t.Details)), t.validateSecondaryIDs())
+	if t.Kind != 0 && !t.Kind.IsExtended() {
+		return fmt.Errorf("kind is %d, expected 0 for a plain transfer, or %d to %d", t.Kind, ItemHold, ItemRecallRefusal)
+	}
+	return cmp.Or(ValidateID(t.ID), ValidateMemberName(t.From.Member),
+		validateFields(t.GetKind(), t.From.Number, t.To.Member, t.To.Number, t.Amount, t.Memo),
+		t.GetKind().validateTerms(t.Terms), validateDetailsLength(len(t.Details)), t.validateSecondaryIDs())
 }
 
 func validatePayment[T text](toMember T, amount uint64, memo T) error {
@@ -192,9 +207,9 @@ func (t *Transaction) Encode() ([]byte, error) {
 	for index := range t.Transfers {
 		transfer := &t.Transfers[index]
 		if format >= formatItems {
-			output = append(output, byte(ItemTransfer))
+			output = append(output, byte(transfer.GetKind()))
 		}
-		if output = transfer.AppendItem(output); hasDetails {
+		if output = transfer.Kind.AppendTerms(transfer.AppendItem(output), transfer.Terms); hasDetails {
 			output = appendLongText(output, transfer.Details)
 		}
 		for _, id := range transfer.SecondaryIDs.List() {
@@ -231,12 +246,21 @@ func (t *Transaction) Validate() error {
 		if transfer.From.Member != t.Member {
 			return fmt.Errorf("transfer %d: account %v does not belong to the signing member %q", index, transfer.From, t.Member)
 		}
-		if err := transfer.Validate(); err != nil {
+		if err := cmp.Or(transfer.Validate(), t.validateInEnvelope(transfer)); err != nil {
 			return fmt.Errorf("transfer %d: %w", index, err)
 		}
-		if t.UsesLegacyFormat && transfer.CountItems() > 1 {
-			return fmt.Errorf("transfer %d: %w", index, ErrLegacySecondaryIDs)
-		}
+	}
+	return nil
+}
+
+func (t *Transaction) validateInEnvelope(transfer *Transfer) error {
+	switch {
+	case t.UsesLegacyFormat && transfer.Kind != 0:
+		return ErrLegacyKind
+	case t.UsesLegacyFormat && transfer.CountItems() > 1:
+		return ErrLegacySecondaryIDs
+	case transfer.Kind != 0:
+		return transfer.Kind.validateInEnvelope(transfer.Terms, t.Expiry, t.IsAtomic)
 	}
 	return nil
 }

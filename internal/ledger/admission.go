@@ -68,6 +68,8 @@ func checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *
 		return fmt.Errorf("%w: %q", ErrUnknownMember, string(raw.Member))
 	case raw.HasDetails && !rules.HasDetails:
 		return fmt.Errorf("%w: version %d has no transfer details", ErrUnsupported, rules.Version)
+	case raw.ExtendedCount > 0 && !rules.HasOpenPayments:
+		return fmt.Errorf("%w: version %d has no holds, queues or recalls", ErrUnsupported, rules.Version)
 	case raw.IsOperation:
 		if err := checkOperationSupport(rules, decodeOperation(raw)); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnsupported, err)

@@ -11,8 +11,10 @@ import (
 // Balance is an amount in the finalized state after the block at Height and Slot.
 type Balance struct {
 	Amount uint64
-	Height uint64
-	Slot   uint64
+	// Reserved is the part of Amount that open holds have reserved.
+	Reserved uint64
+	Height   uint64
+	Slot     uint64
 }
 
 // Registry returns the finalized registry.
@@ -21,10 +23,10 @@ func (l *Ledger) Registry() *Registry { return l.registry.Load() }
 // Balance returns the finalized balance of an account or a deposit's pseudo-account.
 // Its error wraps ErrUnknownAccount.
 func (l *Ledger) Balance(account types.Account) (Balance, error) {
-	amounts, registry, err := l.Balances([]types.Account{account})
+	funds, registry, err := l.ListFunds([]types.Account{account})
 	balance := Balance{Height: registry.Height, Slot: registry.Slot}
 	if err == nil {
-		balance.Amount = amounts[0]
+		balance.Amount, balance.Reserved = funds[0].GetTotal(), funds[0].Reserved
 	}
 	return balance, err
 }
@@ -32,14 +34,30 @@ func (l *Ledger) Balance(account types.Account) (Balance, error) {
 // Balances is like Balance for many accounts at one height, which the returned
 // registry names, also with an error.
 func (l *Ledger) Balances(accounts []types.Account) ([]uint64, *Registry, error) {
+	return listTotals(l.ListFunds(accounts))
+}
+
+func listTotals(funds []Funds, registry *Registry, err error) ([]uint64, *Registry, error) {
+	if err != nil {
+		return nil, registry, err
+	}
+	totals := make([]uint64, len(funds))
+	for index := range funds {
+		totals[index] = funds[index].GetTotal()
+	}
+	return totals, registry, nil
+}
+
+// ListFunds is Balances with the available and reserved part of each balance.
+func (l *Ledger) ListFunds(accounts []types.Account) ([]Funds, *Registry, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	registry, amounts := l.head.registry, make([]uint64, len(accounts))
+	registry, amounts := l.head.registry, make([]Funds, len(accounts))
 	for position, account := range accounts {
 		if index, exists := registry.FindMember(account.Member).findBalanceIndex(account.Number); exists {
-			amounts[position] = l.getCommittedBalance(index)
+			amounts[position] = l.getCommittedFunds(index)
 		} else if validator := registry.FindValidator(types.NodeID(account.Number)); account.Member == types.DepositMember && validator != nil {
-			amounts[position] = validator.Deposit()
+			amounts[position].Available = validator.Deposit()
 		} else {
 			return nil, registry, fmt.Errorf("%w: %v", ErrUnknownAccount, account)
 		}
@@ -50,6 +68,11 @@ func (l *Ledger) Balances(accounts []types.Account) ([]uint64, *Registry, error)
 // BalanceRange returns the balances of at most count accounts of a member from
 // firstNumber on, and the registry at that height. Its error wraps ErrUnknownMember.
 func (l *Ledger) BalanceRange(name string, firstNumber, count uint32) ([]uint64, *Registry, error) {
+	return listTotals(l.ListFundsInRange(name, firstNumber, count))
+}
+
+// ListFundsInRange is BalanceRange with the available and reserved part of each balance.
+func (l *Ledger) ListFundsInRange(name string, firstNumber, count uint32) ([]Funds, *Registry, error) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	registry := l.head.registry
@@ -57,10 +80,10 @@ func (l *Ledger) BalanceRange(name string, firstNumber, count uint32) ([]uint64,
 	if member == nil {
 		return nil, registry, fmt.Errorf("%w: %.64q", ErrUnknownMember, name)
 	}
-	amounts := make([]uint64, min(count, member.AccountCount-min(firstNumber, member.AccountCount)))
+	amounts := make([]Funds, min(count, member.AccountCount-min(firstNumber, member.AccountCount)))
 	for offset := range amounts {
 		index, _ := member.findBalanceIndex(firstNumber + uint32(offset))
-		amounts[offset] = l.getCommittedBalance(index)
+		amounts[offset] = l.getCommittedFunds(index)
 	}
 	return amounts, registry, nil
 }
@@ -89,6 +112,11 @@ func (l *Ledger) SumSupply() (Balance, error) {
 		err = fmt.Errorf("supply at height %d is %d minor units, expected %d", supply.Height, supply.Amount, expected)
 	}
 	return supply, err
+}
+
+// getCommittedFunds requires the read lock.
+func (l *Ledger) getCommittedFunds(index uint32) Funds {
+	return Funds{Available: l.getCommittedBalance(index)}
 }
 
 // getCommittedBalance requires the read lock.

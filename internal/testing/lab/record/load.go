@@ -67,6 +67,8 @@ type Transfer struct {
 	Details types.Ciphertext `json:"details,omitzero"`
 
 	SecondaryIDs types.SecondaryIDs `json:"secondary_ids,omitzero"`
+	Kind         types.ItemKind     `json:"item_kind,omitzero"`
+	types.Terms
 }
 
 // Exchange is one request to one node.
