@@ -171,14 +171,3 @@ func TestOnlySettledPaymentsHaveEntries(t *testing.T) {
 		t.Errorf("decoded results are %+v with error %v", decoded, err)
 	}
 }
-
-func TestReasonOfReturnIsInItsMemoOnly(t *testing.T) {
-	original := types.Transfer{ID: "AC01 of x", From: types.Account{Member: "of"}, To: types.Account{Member: "birch"}, Amount: 9}
-	for _, reason := range []types.ReasonCode{{}, closedAccount} {
-		partial := types.NewPartialReturn(original, 2, 4, reason)
-		originalID, isReturn := partial.ParseReturn()
-		if !isReturn || originalID != original.ID || partial.ParseReturnReason() != reason || partial.ID != types.NewReturn(original, 2).ID {
-			t.Errorf("return %+v parses as %q, %t and %q", partial, originalID, isReturn, partial.ParseReturnReason())
-		}
-	}
-}

@@ -3,53 +3,88 @@ package types
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 )
 
 const (
-	returnMemoPrefix = "Return "
 	// derivedIDDigestBytes keeps a derived ID within the 35 characters of an ISO 20022 reference.
 	derivedIDDigestBytes = 12
+	// returnNameDigestBytes keeps a hashed name within the 24 characters that the longest memo leaves.
+	returnNameDigestBytes = 11
 )
 
-// NewReturn returns the transfer with which the payee of original pays it back.
-// Its ID depends only on original's member and ID and on attemptNumber, which
-// starts at 1. Use the next number only after a proven outcome of this one.
-func NewReturn(original Transfer, attemptNumber int) Transfer {
-	return NewPartialReturn(original, attemptNumber, original.Amount, ReasonCode{})
+var (
+	returnNamePattern = regexp.MustCompile(`^[!-}]{1,24}$`)
+	returnMemoPattern = regexp.MustCompile(`(?s)^Return(?: #([!-~]{1,24}))?(?: ([A-Z0-9]{1,4}))? of (\S+) (.+)$`)
+)
+
+// ReturnClaim is what the memo of a return states.
+type ReturnClaim struct {
+	// OriginalID is the ID of the returned payment, which belongs to the return's payee.
+	OriginalID string
+	// Name is empty, or a result of FormatReturnName. It distinguishes the partial returns of one payment.
+	Name string
+	// Reason may be zero.
+	Reason ReasonCode
 }
 
-// NewPartialReturn is NewReturn for amount, with reason in the memo unless it is zero. Neither changes the ID,
-// so of two concurrent returns with one attemptNumber only one can settle.
-func NewPartialReturn(original Transfer, attemptNumber int, amount uint64, reason ReasonCode) Transfer {
+// FormatReturnName returns name, or "~" and its digest unless it has at most 24 visible ASCII characters other than "~".
+func FormatReturnName(name string) string {
+	if name == "" || returnNamePattern.MatchString(name) {
+		return name
+	}
+	digest := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("~%x", digest[:returnNameDigestBytes])
+}
+
+// FormatMemo returns the memo of a return to the member payer.
+func (c ReturnClaim) FormatMemo(payer string) string {
+	memo := "Return"
+	if c.Name != "" {
+		memo += " #" + c.Name
+	}
+	if c.Reason != (ReasonCode{}) {
+		memo += " " + c.Reason.String()
+	}
+	return memo + " of " + payer + " " + c.OriginalID
+}
+
+// NewReturn returns the transfer with which the payee of original pays all of it back. A partial return has another
+// amount and memo. The ID depends only on original's member and ID and on attemptNumber, which starts at 1. Use the
+// next number only with the receipts of all earlier ones, and only for the amount that they leave.
+func NewReturn(original Transfer, attemptNumber int) Transfer {
+	payer := original.From.Member
 	return Transfer{
-		ID:   formatReturnIDPrefix(original.From.Member, original.ID) + strconv.Itoa(attemptNumber),
-		From: original.To, To: original.From, Amount: amount, Memo: formatReturnMemo(original.From.Member, original.ID, reason),
+		ID: formatReturnIDPrefix(payer, original.ID) + strconv.Itoa(attemptNumber), From: original.To, To: original.From,
+		Amount: original.Amount, Memo: ReturnClaim{OriginalID: original.ID}.FormatMemo(payer),
 	}
 }
 
-// ParseReturn returns the ID of the payment that t claims to return, if its ID and memo have the form of
-// NewPartialReturn's result. Anybody can send that form: compare t with the original before you trust it.
+// ParseReturnClaim succeeds if the ID and the memo of t have the form of a return. Anybody can send that form:
+// compare t with the original and its earlier returns before you trust it.
+func (t *Transfer) ParseReturnClaim() (claim ReturnClaim, isReturn bool) {
+	if !strings.HasPrefix(t.ID, "return-") {
+		return claim, false
+	}
+	match := returnMemoPattern.FindStringSubmatch(t.Memo)
+	if match == nil || match[3] != t.To.Member || !strings.HasPrefix(t.ID, formatReturnIDPrefix(match[3], match[4])) {
+		return claim, false
+	}
+	claim = ReturnClaim{OriginalID: match[4], Name: match[1]}
+	copy(claim.Reason[:], match[2])
+	return claim, true
+}
+
+// ParseReturn returns the OriginalID of ParseReturnClaim.
 func (t *Transfer) ParseReturn() (originalID string, isReturn bool) {
-	originalID, isReturn = strings.CutPrefix(t.Memo, formatReturnMemo(t.To.Member, "", t.ParseReturnReason()))
-	return originalID, isReturn && strings.HasPrefix(t.ID, formatReturnIDPrefix(t.To.Member, originalID))
-}
-
-// ParseReturnReason returns the reason of a transfer that ParseReturn accepts, or zero if it has none.
-func (t *Transfer) ParseReturnReason() ReasonCode {
-	word, _, _ := strings.Cut(strings.TrimPrefix(t.Memo, returnMemoPrefix), " ")
-	// A memo without a reason has "of" here, which is no code.
-	reason, _ := ParseReasonCode(word)
-	return reason
-}
-
-func formatReturnMemo(payer, originalID string, reason ReasonCode) string {
-	return returnMemoPrefix + strings.TrimSpace(reason.String()+" of") + " " + payer + " " + originalID
+	claim, isReturn := t.ParseReturnClaim()
+	return claim.OriginalID, isReturn
 }
 
 func formatReturnIDPrefix(payer, originalID string) string {
-	return formatDerivedIDPrefix("return", formatReturnMemo(payer, originalID, ReasonCode{}))
+	return formatDerivedIDPrefix("return", ReturnClaim{OriginalID: originalID}.FormatMemo(payer))
 }
 
 func formatDerivedIDPrefix(label, subject string) string {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"testing"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
@@ -21,7 +22,7 @@ func TestReturnSkipsOnlyAnInheritedAttemptThatNoBranchHasSettled(t *testing.T) {
 	for id, expected := range map[string]bool{rejected.ID: false, conflicting.ID: true, "unused": true} {
 		_, err := paycmd.FindInheritedRejection(a, genesis, rejected.From.Member, id, io.EOF)
 		apitest.AssertEqual(t, "refusal of "+id, err != nil, expected)
-		lookup := testnet.Must(paycmd.NewOfflineOutcomeSource(a, genesis, nil)(rejected.From.Member, id))
+		lookup := testnet.Must(paycmd.NewOfflineOutcomeSource(a, genesis, nil)(t.Context(), client.LookupRequest{Member: rejected.From.Member, IDs: []string{id}}))[0]
 		apitest.AssertEqual(t, "offline rejection of "+id, lookup.Status == types.StatusRejected, !expected)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/returns"
 	"marlowe.example/marrow/internal/payment/run"
 )
 
@@ -44,6 +45,7 @@ var refusalCodes = []client.Code{
 	client.CodeInvalidRequest, client.CodeNotFound, client.CodeTooLarge, client.CodeMalformedTransaction, client.CodeInvalidSignature,
 	client.CodeExpiryTooFar, client.CodeUnknownMember, client.CodeUnknownAccount, client.CodeUnauthorizedKey,
 	client.CodeInvalidTransaction, client.CodeIDConflict, client.CodeDuplicatePayment, client.Code(run.ReasonEarlierRelease),
+	returns.CodeExceedsPayment,
 }
 
 // MarkUnknownOutcome decides the exit code of every command that submits or looks up outcomes. This run or an

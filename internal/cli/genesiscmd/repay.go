@@ -41,7 +41,7 @@ type repayment struct {
 	// remaining are the transfers without an outcome, in their original order. Each element is
 	// a single transfer or an all-or-nothing transaction.
 	remaining [][]types.Transfer
-	// originals are, by the ID of their return, the payments that other repayments have to restore first.
+	// originals are, by the ID of their return, the payments or the previous partial returns that must be restored first.
 	originals map[string]types.Transfer
 	ownerKeys successor.OwnerKeys
 	// refusals has, by ID, the reason for which a transfer without an outcome must not be sent.
@@ -86,6 +86,8 @@ func NewRepayCommand(a *app.App) *cobra.Command {
 
 func (r *repayment) readTransfers(path string) error {
 	returnIDs := map[[2]string][]string{}
+	lastReturns := map[[2]string]types.Transfer{}
+	r.originals = map[string]types.Transfer{}
 	if err := successor.ReadRepayments(path, r.ownerKeys, func(transfers []types.Transfer) {
 		if transfers[0].From.Member != r.member {
 			return
@@ -94,13 +96,18 @@ func (r *repayment) readTransfers(path string) error {
 		for _, transfer := range transfers {
 			if originalID, isReturn := transfer.ParseReturn(); isReturn {
 				key := [2]string{transfer.To.Member, originalID}
-				returnIDs[key] = append(returnIDs[key], transfer.ID)
+				if previous, hasPrevious := lastReturns[key]; hasPrevious && !slices.Contains(transfers, previous) {
+					// If a new return has taken the previous one's ID, this one could exceed the payment.
+					r.originals[transfer.ID] = previous
+				} else {
+					returnIDs[key] = append(returnIDs[key], transfer.ID)
+				}
+				lastReturns[key] = transfer
 			}
 		}
 	}); err != nil || len(returnIDs) == 0 {
 		return err
 	}
-	r.originals = map[string]types.Transfer{}
 	return successor.ReadRepayments(path, r.ownerKeys, func(transfers []types.Transfer) {
 		for _, original := range transfers {
 			for _, id := range returnIDs[[2]string{original.From.Member, original.ID}] {

@@ -1,6 +1,7 @@
 package paycmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,40 +14,68 @@ import (
 	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/successor"
+	"marlowe.example/marrow/internal/payment/returns"
 	"marlowe.example/marrow/types"
 )
 
-// outcomeSource has verified outcomes: it is a node, or receiptFiles.
-type outcomeSource func(member, id string) (*client.Lookup, error)
+// returnFlags are the arguments and flags of "marrow return".
+type returnFlags struct {
+	request    returns.Request
+	amount     string
+	proofPaths []string
+}
 
 func NewReturnCommand(a *app.App) *cobra.Command {
-	var payer, id string
-	var proofPaths []string
+	f := new(returnFlags)
+	s := f.newSubmission(a)
+	var signOrSubmit func(context.Context) error
+	const summary = "Pay back all or part of the payment that MEMBER made to you under ID, never more than its amount"
+	command := a.NewCommand("return MEMBER ID --key FILE", summary, func(ctx context.Context, arguments []string) error {
+		f.request.Payer, f.request.PaymentID = arguments[0], arguments[1]
+		if err := f.request.Validate(); err != nil {
+			return app.WithExitCode(app.ExitUsage, err)
+		}
+		return signOrSubmit(ctx)
+	})
+	submit.AddKeyFlag(command, &s.KeyPath)
+	signOrSubmit = submit.AddSignOnlyFlags(a, command, s, "member")
+	flags := command.Flags()
+	flags.StringVar(&f.amount, "amount", "", "decimal `AMOUNT` to return (default all that is not yet returned)")
+	addReasonFlag(command, &f.request.Reason)
+	flags.StringVar(&f.request.Name, "id", "",
+		"`NAME` of this return among those of the payment; without one, a return of the same amount is a repeat")
+	flags.StringArrayVar(&f.proofPaths, "proof", nil,
+		"when signing offline, the receipt `FILE` of the payment, and of each earlier return of it (repeatable)")
+	command.MarkFlagsRequiredTogether("sign-only", "proof")
+	return command
+}
+
+func addReasonFlag(command *cobra.Command, reason *types.ReasonCode) {
+	command.Flags().Func("reason", "ISO 20022 reason `CODE`, such as AC04", func(text string) (err error) {
+		*reason, err = types.ParseReasonCode(text)
+		return err
+	})
+}
+
+func (f *returnFlags) newSubmission(a *app.App) *submit.Submission {
 	var transfer types.Transfer
 	s := new(submit.Submission)
 	s.DeriveID = func(ctx context.Context, c *app.Connection, payee string) (_ string, err error) {
-		getOutcome := func(member, id string) (*client.Lookup, error) {
-			lookup, err := c.GetOutcome(ctx, member, id)
-			if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.IsInherited {
-				return FindInheritedRejection(a, c.Config.Genesis, member, id, err)
-			}
-			return lookup, err
-		}
-		transfer, err = buildReturn(getOutcome, c.Config.Genesis, payer, id, payee)
+		transfer, err = f.prepareReturn(ctx, newOnlineOutcomeSource(a, c), c.Config.Genesis, payee)
 		return transfer.ID, err
 	}
 	s.FindIDOwner = func(ctx context.Context, c *app.Connection) (string, error) {
-		lookup, err := c.GetOutcome(ctx, payer, id)
+		lookup, err := c.GetOutcome(ctx, f.request.Payer, f.request.PaymentID)
 		if err != nil || lookup.Receipt == nil {
 			return "", err
 		}
 		return lookup.Receipt.To.Member, nil
 	}
 	s.Build = func(genesis *types.Genesis, payee *client.Member, _ string) (*types.Transaction, error) {
-		if len(proofPaths) > 0 {
-			receipts, err := readReceiptFiles(a, genesis, proofPaths)
+		if len(f.proofPaths) > 0 {
+			receipts, err := readReceiptFiles(a, genesis, f.proofPaths)
 			if err == nil {
-				transfer, err = buildReturn(NewOfflineOutcomeSource(a, genesis, receipts), genesis, payer, id, payee.Name)
+				transfer, err = f.prepareReturn(context.Background(), NewOfflineOutcomeSource(a, genesis, receipts), genesis, payee.Name)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("--proof: %w", err)
@@ -54,21 +83,42 @@ func NewReturnCommand(a *app.App) *cobra.Command {
 		}
 		return &types.Transaction{Transfers: []types.Transfer{transfer}}, nil
 	}
-	var signOrSubmit func(context.Context) error
-	const summary = "Pay back the payment that MEMBER made to you under ID, at most once"
-	command := a.NewCommand("return MEMBER ID --key FILE", summary, func(ctx context.Context, arguments []string) error {
-		payer, id = arguments[0], arguments[1]
-		if err := errors.Join(types.ValidateMemberName(payer), types.ValidateID(id)); err != nil {
-			return app.WithExitCode(app.ExitUsage, err)
+	return s
+}
+
+// prepareReturn returns the transfer to sign, or the settled one that the command repeats.
+func (f *returnFlags) prepareReturn(
+	ctx context.Context, source returns.OutcomeSource, genesis *types.Genesis, payee string,
+) (_ types.Transfer, err error) {
+	request := f.request
+	if request.Payee = payee; f.amount != "" {
+		if request.Amount, err = app.ParsePositiveAmount("--amount", f.amount, genesis); err != nil {
+			return types.Transfer{}, err
 		}
-		return signOrSubmit(ctx)
-	})
-	submit.AddKeyFlag(command, &s.KeyPath)
-	signOrSubmit = submit.AddSignOnlyFlags(a, command, s, "member")
-	command.Flags().StringArrayVar(&proofPaths, "proof", nil,
-		"when signing offline, the receipt `FILE` of the payment, and of each rejected return of it (repeatable)")
-	command.MarkFlagsRequiredTogether("sign-only", "proof")
-	return command
+	}
+	next, err := returns.Prepare(ctx, source, genesis.Decimals, request)
+	if refusal, isRefused := errors.AsType[returns.NotSettledError](err); isRefused && !refusal.Status.HasReceipt() {
+		err = submit.UnprovenStatusError{Cause: err}
+	}
+	if err != nil {
+		return types.Transfer{}, err
+	}
+	return next.Transfer, nil
+}
+
+// newOnlineOutcomeSource adds the results of FindInheritedRejection to the nodes' outcomes.
+func newOnlineOutcomeSource(a *app.App, c *app.Connection) returns.OutcomeSource {
+	return func(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
+		lookups, err := c.LookupOutcomes(ctx, query)
+		if problem, isProblem := errors.AsType[*client.Problem](err); !isProblem || !problem.IsInherited || len(query.IDs) > 1 {
+			return lookups, err
+		}
+		lookup, err := FindInheritedRejection(a, c.Config.Genesis, query.Member, query.IDs[0], err)
+		if err != nil {
+			return nil, err
+		}
+		return []client.Lookup{*lookup}, nil
+	}
 }
 
 // FindInheritedRejection returns refusal unless the return with id was only rejected on a predecessor network. It reads
@@ -91,54 +141,16 @@ func FindInheritedRejection(a *app.App, genesis *types.Genesis, member, id strin
 }
 
 // NewOfflineOutcomeSource adds the results of FindInheritedRejection to receipts. Without one, an inherited ID is unknown, and nodes refuse it.
-func NewOfflineOutcomeSource(a *app.App, genesis *types.Genesis, receipts receiptFiles) outcomeSource {
-	return func(member, id string) (*client.Lookup, error) {
-		if genesis.Predecessor != nil {
-			if lookup, _ := FindInheritedRejection(a, genesis, member, id, nil); lookup != nil {
-				return lookup, nil
+func NewOfflineOutcomeSource(a *app.App, genesis *types.Genesis, receipts receiptFiles) returns.OutcomeSource {
+	return func(_ context.Context, query client.LookupRequest) (lookups []client.Lookup, _ error) {
+		for _, id := range query.IDs {
+			var lookup *client.Lookup
+			if genesis.Predecessor != nil {
+				lookup, _ = FindInheritedRejection(a, genesis, query.Member, id, nil)
 			}
+			lookups = append(lookups, *cmp.Or(lookup, receipts.getOutcome(query.Member, id)))
 		}
-		return receipts.getOutcome(member, id)
-	}
-}
-
-// buildReturn returns the first attempt without a verified rejection.
-// Concurrent commands thus sign the same ID, of which one settles.
-func buildReturn(getOutcome outcomeSource, genesis *types.Genesis, payer, id, payee string) (types.Transfer, error) {
-	receipt, err := findReceivedPayment(getOutcome, payer, id, payee)
-	if err != nil {
-		return types.Transfer{}, err
-	}
-	original, err := receipt.ParseTransfer(genesis.Decimals)
-	if err != nil {
-		return types.Transfer{}, err
-	}
-	for attemptNumber := 1; ; attemptNumber++ {
-		attempt := types.NewReturn(original, attemptNumber)
-		if lookup, err := getOutcome(payee, attempt.ID); err != nil || lookup.Status != types.StatusRejected {
-			return attempt, err
-		}
-	}
-}
-
-// findReceivedPayment returns the receipt of the transfer that payer has settled to payee under id.
-func findReceivedPayment(getOutcome outcomeSource, payer, id, payee string) (*types.Receipt, error) {
-	switch lookup, err := getOutcome(payer, id); {
-	case err != nil:
-		return nil, err
-	case lookup.Status != types.StatusSettled:
-		err = fmt.Errorf("ID %q of the paying member %q is %s, and only a settled payment can be returned", id, payer, lookup.Status)
-		if lookup.Receipt == nil {
-			err = submit.UnprovenStatusError{Cause: err}
-		}
-		return nil, err
-	case lookup.Receipt.Operation != nil:
-		return nil, fmt.Errorf("ID %q of member %q is an operation, and only a payment can be returned", id, payer)
-	case lookup.Receipt.To.Member != payee:
-		return nil, fmt.Errorf("only the payee can return a payment: it went to %v, but --key signs for member %q",
-			lookup.Receipt.To, payee)
-	default:
-		return lookup.Receipt, nil
+		return lookups, nil
 	}
 }
 
@@ -163,7 +175,7 @@ func readReceiptFiles(a *app.App, genesis *types.Genesis, paths []string) (recei
 	return receipts, nil
 }
 
-func (r receiptFiles) getOutcome(member, id string) (*client.Lookup, error) {
+func (r receiptFiles) getOutcome(member, id string) *client.Lookup {
 	lookup := new(client.Lookup)
 	lookup.Status = types.StatusUnknown
 	for _, receipt := range r {
@@ -171,5 +183,5 @@ func (r receiptFiles) getOutcome(member, id string) (*client.Lookup, error) {
 			lookup.Status, lookup.Receipt = receipt.Status, receipt
 		}
 	}
-	return lookup, nil
+	return lookup
 }

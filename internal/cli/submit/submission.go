@@ -25,7 +25,7 @@ type Submission struct {
 	ReadState func(ctx context.Context, c *app.Connection, member string) error
 	// MatchesEarlierEncoding, unless nil, reports whether an earlier release signs stored for the same command.
 	MatchesEarlierEncoding func(ctx context.Context, c *app.Connection, stored *types.Operation, member *client.Member) (bool, error)
-	// DeriveID, unless nil, replaces --id.
+	// DeriveID, unless nil, replaces --id. It is called again if its ID has a conflict.
 	DeriveID func(ctx context.Context, c *app.Connection, member string) (string, error)
 	// FindIDOwner is set with DeriveID. It returns the only member that can have used the ID, or "".
 	FindIDOwner func(ctx context.Context, c *app.Connection) (string, error)
@@ -101,7 +101,16 @@ func RunSubmission(ctx context.Context, a *app.App, s *Submission) error {
 	a.HasNewID = s.id == "" && s.DeriveID == nil
 	err = a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
 		defer c.StartPrefetch(ctx, s.ReceiptPath != "")()
+		contestedID := ""
 		receipt, err := settleItem(ctx, a, c, s, key, result)
+		// Another signer has taken the derived ID. Its receipt lets DeriveID choose the next one.
+		for result.isIDDerived && result.ID != "" && client.GetCode(err) == client.CodeIDConflict {
+			if result.ID != contestedID {
+				c.ResetTimeout()
+			}
+			contestedID, result.ID, result.Status = result.ID, "", types.StatusUnknown
+			receipt, err = settleItem(ctx, a, c, s, key, result)
+		}
 		if err != nil {
 			return err
 		}

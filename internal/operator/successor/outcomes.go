@@ -100,13 +100,15 @@ type dependency struct {
 type paymentKey [16]byte
 
 // newPaymentKey omits the paying account, which a payer changes after a rejection for lack of funds. It omits the memo
-// too, which can differ between attempts, except that of a return, which names the payment.
+// too, which can differ between attempts. All returns of a payment have one key, whatever their amounts, because only
+// those of a single branch are sure to stay within the payment's amount.
 func newPaymentKey(transfer *types.Transfer) paymentKey {
-	memo := ""
-	if _, isReturn := transfer.ParseReturn(); isReturn {
-		memo = transfer.Memo
+	amount := transfer.Amount
+	originalID, isReturn := transfer.ParseReturn()
+	if isReturn {
+		amount = 0
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %d %s", transfer.From.Member, transfer.To, transfer.Amount, memo))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v %d %s", transfer.From.Member, transfer.To, amount, originalID))
 	return paymentKey(digest[:])
 }
 
@@ -115,14 +117,24 @@ type transferRelations struct {
 	dependencies []dependency
 	// attempts are the settled IDs that may be one payment.
 	attempts map[paymentKey][]types.IDDigest
+	// lastReturns has the latest settled return of each payment on each branch.
+	lastReturns map[returnSequence]types.IDDigest
+}
+
+type returnSequence struct {
+	branch  branchSet
+	payment paymentKey
 }
 
 // resolveTransfers completes the outcomes, so that isRepayable is final.
 func (b *Branches) resolveTransfers(ctx context.Context) error {
-	relations := &transferRelations{attempts: map[paymentKey][]types.IDDigest{}}
+	relations := &transferRelations{attempts: map[paymentKey][]types.IDDigest{}, lastReturns: map[returnSequence]types.IDDigest{}}
 	if err := b.visitTransactions(ctx, func(transaction *laterTransaction) error {
 		if b.isAuthorized(transaction) {
 			b.addAuthorized(relations, transaction)
+		}
+		if !transaction.IsOperation {
+			relations.linkReturns(transaction)
 		}
 		if !transaction.IsOperation && len(b.branches) > 1 {
 			relations.addAttempts(transaction, b.outcomes)
@@ -165,6 +177,21 @@ func (b *Branches) addAuthorized(relations *transferRelations, transaction *late
 	}
 	if transaction.IsAtomic && len(digests) > 1 {
 		relations.dependencies = append(relations.dependencies, dependency{branch, digests, digests})
+	}
+}
+
+// linkReturns makes each partial return depend on the previous one. A signer counts no return after an unused ID.
+func (r *transferRelations) linkReturns(transaction *laterTransaction) {
+	for item := range transaction.scanSettledItems() {
+		transfer := item.Transfer()
+		if _, isReturn := transfer.ParseReturn(); !isReturn {
+			continue
+		}
+		sequence, digest := returnSequence{transaction.branch.bit, newPaymentKey(&transfer)}, item.Digest()
+		if previous, hasPrevious := r.lastReturns[sequence]; hasPrevious {
+			r.dependencies = append(r.dependencies, dependency{sequence.branch, []types.IDDigest{previous}, []types.IDDigest{digest}})
+		}
+		r.lastReturns[sequence] = digest
 	}
 }
 

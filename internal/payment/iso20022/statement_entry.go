@@ -136,7 +136,8 @@ func describeTransaction(entry *apitypes.Entry, details Details, returnedID stri
 	details.setDefaultParty(&creditorPaths, "Cdtr/Nm", entry.To)
 	if returnedID != "" {
 		const reasonNotSpecified = "MS02"
-		described.ReturnReason, id = new(reasonNotSpecified), returnedID
+		claim, _ := (&types.Transfer{ID: entry.ID, To: entry.To, Memo: entry.Memo}).ParseReturnClaim()
+		described.ReturnReason, id = new(cmp.Or(claim.Reason.String(), reasonNotSpecified)), returnedID
 		details["PmtId/InstrId"], details["PmtId/EndToEndId"] = formatReference(entry.ID), ""
 	}
 	notes := []string{details.setDefaultReference(id), details[causeKey]}

@@ -1,0 +1,136 @@
+// Package returns pays back all or part of a settled payment, and never more than its amount in total.
+//
+// All returns of a payment take their IDs from one sequence. A signer takes the first ID without an outcome, and only
+// for what the verified receipts of the earlier IDs leave. Concurrent signers thus sign the same ID, of which the
+// ledger applies one. The package keeps no state between calls.
+package returns
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/types"
+)
+
+// CodeExceedsPayment refuses a return of more than the earlier returns leave of the payment.
+const CodeExceedsPayment client.Code = "exceeds_payment"
+
+// Request describes one return. Repeating it pays nothing twice.
+type Request struct {
+	// Payer and PaymentID name the payment. PaymentID may be a secondary ID.
+	Payer, PaymentID string
+	// Payee is the member that has received the payment, and that signs the return.
+	Payee string
+	// Amount is in minor units, or 0 for all that is not yet returned.
+	Amount uint64
+	// Reason is zero, or an ISO 20022 return reason code such as AC04.
+	Reason types.ReasonCode
+	// Name identifies the return among those of the payment. Without one, Amount does.
+	Name string
+}
+
+// Validate checks the fields that a user supplies.
+func (r *Request) Validate() error {
+	err := errors.Join(types.ValidateMemberName(r.Payer), types.ValidateID(r.PaymentID))
+	if r.Name != "" {
+		err = errors.Join(err, types.ValidateID(r.Name))
+	}
+	return err
+}
+
+// Return is a settled return, or the next attempt of one.
+type Return struct {
+	types.Transfer
+	// Receipt is nil until the transfer has an outcome. It has no steps.
+	Receipt *types.Receipt
+	// IsRepeat is set if the return had settled before the call.
+	IsRepeat bool
+}
+
+// Prepare returns the settled return that request repeats, or else the transfer to sign. If another signer takes its
+// ID first, call Prepare again.
+//
+// A refusal is a NotSettledError, or a *client.Problem with CodeExceedsPayment, client.CodeIDConflict or
+// client.CodeInvalidRequest.
+func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request Request) (*Return, error) {
+	if err := request.Validate(); err != nil {
+		return nil, client.NewProblem(client.CodeInvalidRequest, "%v", err)
+	}
+	original, _, err := findReceivedPayment(ctx, source, decimals, request)
+	if err != nil {
+		return nil, err
+	}
+	h := &history{original: original, decimals: decimals}
+	if err := h.readAttempts(ctx, source, 0); err != nil {
+		return nil, err
+	}
+	claim := types.ReturnClaim{OriginalID: original.ID, Name: types.FormatReturnName(request.Name), Reason: request.Reason}
+	if repeated, err := h.findRepeat(claim, request.Amount); repeated != nil || err != nil {
+		return repeated, err
+	}
+	next := types.NewReturn(original, h.attemptCount+1)
+	next.Amount, next.Memo = h.computeRemainder(), claim.FormatMemo(request.Payer)
+	if next.Amount == 0 || request.Amount > next.Amount {
+		return nil, client.NewProblem(CodeExceedsPayment, "the payment was %s, of which %s is returned, so at most %s can be returned",
+			types.FormatAmount(original.Amount, decimals), types.FormatAmount(h.returnedAmount, decimals),
+			types.FormatAmount(next.Amount, decimals))
+	}
+	if request.Amount > 0 {
+		next.Amount = request.Amount
+	}
+	return &Return{Transfer: next}, nil
+}
+
+// findRepeat returns the settled return that a request with claim and amount repeats, or nil.
+func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, error) {
+	if claim.Name == "" && amount == 0 {
+		if h.computeRemainder() > 0 {
+			return nil, nil
+		}
+		return &h.settled[len(h.settled)-1], nil
+	}
+	for index := range h.settled {
+		earlier := &h.settled[index]
+		earlierClaim, _ := earlier.ParseReturnClaim()
+		hasAmount := amount == 0 || amount == earlier.Amount
+		switch {
+		case earlierClaim.Name != claim.Name || (claim.Name == "" && !hasAmount):
+		case hasAmount && earlierClaim == claim:
+			return earlier, nil
+		default:
+			return nil, client.NewProblem(client.CodeIDConflict,
+				"this return has settled with another amount or reason as %q at height %d: %s",
+				earlier.ID, earlier.Receipt.Height, run.DescribeContent(earlier.Receipt))
+		}
+	}
+	return nil, nil
+}
+
+// Execute signs and sends the result of Prepare, until one has an outcome. After a rejection, for example for lack
+// of funds, another call makes a new attempt. With an error, a result that is not nil may still settle.
+func Execute(ctx context.Context, c *client.Client, genesis *types.Genesis, key crypto.Signer, request Request) (*Return, error) {
+	for {
+		next, err := Prepare(ctx, c.LookupOutcomes, genesis.Decimals, request)
+		if err != nil || next.IsRepeat {
+			return next, err
+		}
+		outcomes, err := c.Execute(ctx, key, &types.Transaction{Member: request.Payee, Transfers: []types.Transfer{next.Transfer}})
+		switch {
+		case outcomes == nil:
+			return nil, err
+		case err != nil:
+			return next, err
+		case outcomes[0].HasReceipt():
+			next.Receipt = outcomes[0].Receipt()
+			return next, nil
+		case outcomes[0].Error == nil:
+			return next, fmt.Errorf("return %q is %s: repeat the request", next.ID, outcomes[0].Status)
+		case outcomes[0].Error.Code != client.CodeIDConflict:
+			return next, outcomes[0].Error
+		}
+	}
+}
