@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"crypto/tls"
 	"net/http"
 	"net/url"
 	"strings"
@@ -11,8 +12,8 @@ import (
 )
 
 // buildHandler puts the access rules in front of the routes.
-func (s *Server) buildHandler() http.Handler {
-	crossOrigin, tokenHash := http.NewCrossOriginProtection(), sha256.Sum256([]byte(s.config.Token))
+func (f *Front) buildHandler() http.Handler {
+	crossOrigin, tokenHash := http.NewCrossOriginProtection(), sha256.Sum256([]byte(f.access.Token))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		path := r.URL.Path
 		isProbe := path == "/healthz" || path == "/readyz"
@@ -20,26 +21,38 @@ func (s *Server) buildHandler() http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		switch limitErr := checkConnectionLimit(w, r, isProbe || path == "/metrics"); {
 		case limitErr != nil:
-			s.writeProblem(w, limitErr)
+			f.writeProblem(w, limitErr)
 		// Without a token, a web page could reach the API through DNS rebinding.
-		case s.config.Token == "" && !isLoopbackAddress(r.Host):
-			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))
+		case !f.access.hasCredential() && !isLoopbackAddress(r.Host):
+			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))
 		case crossOrigin.Check(r) != nil:
-			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "cross-origin %s requests are not allowed", r.Method))
-		case isProtected && s.config.Token != "" && !hasToken(r, tokenHash):
+			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "cross-origin %s requests are not allowed", r.Method))
+		case isProtected && f.access.requiresCertificate() && !hasClientCertificate(r):
+			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the connection has no client certificate"))
+		case isProtected && f.access.Token != "" && !hasToken(r, tokenHash):
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the bearer token is missing or wrong"))
+			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the bearer token is missing or wrong"))
 		case isProtected:
 			markAuthorized(r)
-			s.mux.ServeHTTP(w, r)
+			f.mux.ServeHTTP(w, r)
 		case isProbe:
-			s.mux.ServeHTTP(w, r)
-		case s.config.Explorer != nil:
-			s.config.Explorer.ServeHTTP(w, r)
+			f.mux.ServeHTTP(w, r)
+		case f.access.Explorer != nil:
+			f.access.Explorer.ServeHTTP(w, r)
 		default:
-			s.serveUnknownRoute(w, r)
+			f.serveUnknownRoute(w, r)
 		}
 	})
+}
+
+// hasClientCertificate reports whether the TLS handshake of r has verified a client certificate.
+func hasClientCertificate(r *http.Request) bool {
+	accepted := getConnection(r.Context())
+	if accepted == nil {
+		return false
+	}
+	encrypted, isTLS := accepted.plaintext.Conn.(*tls.Conn)
+	return isTLS && len(encrypted.ConnectionState().VerifiedChains) > 0
 }
 
 func getHostname(address string) string { return (&url.URL{Host: address}).Hostname() }
@@ -53,13 +66,13 @@ func hasToken(r *http.Request, expectedHash [sha256.Size]byte) bool {
 	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(actualHash[:], expectedHash[:]) == 1
 }
 
-func (s *Server) serveUnknownRoute(w http.ResponseWriter, r *http.Request) {
+func (f *Front) serveUnknownRoute(w http.ResponseWriter, r *http.Request) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
-		if _, pattern := s.mux.Handler(&http.Request{Method: method, URL: r.URL}); strings.HasPrefix(pattern, method) && method != r.Method {
+		if _, pattern := f.mux.Handler(&http.Request{Method: method, URL: r.URL}); strings.HasPrefix(pattern, method) && method != r.Method {
 			w.Header().Set("Allow", method)
-			s.writeProblem(w, apitypes.NewProblem(apitypes.CodeMethodNotAllowed, "%.100q requires method %s", r.URL.Path, method))
+			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeMethodNotAllowed, "%.100q requires method %s", r.URL.Path, method))
 			return
 		}
 	}
-	s.writeProblem(w, apitypes.NewProblem(apitypes.CodeNotFound, "%.100q is not a path of the API; see /openapi.json", r.URL.Path))
+	f.writeProblem(w, apitypes.NewProblem(apitypes.CodeNotFound, "%.100q is not a path of the API; see /openapi.json", r.URL.Path))
 }

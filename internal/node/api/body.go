@@ -29,7 +29,7 @@ const (
 
 var (
 	errBodyTooLarge = apitypes.NewProblem(apitypes.CodeTooLarge, "the request body exceeds the limit of %d bytes", apitypes.MaxRequestBytes)
-	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of request bodies")
+	errBodyBudget   = apitypes.NewProblem(apitypes.CodeOverloaded, "the server is at its limit of request bodies")
 
 	responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 )

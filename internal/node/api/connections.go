@@ -23,7 +23,7 @@ const (
 	maxUnauthorizedConnections = 4096
 )
 
-var errConnectionLimit = apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of connections")
+var errConnectionLimit = apitypes.NewProblem(apitypes.CodeOverloaded, "the server is at its limit of connections")
 
 // getConnectionLimit gives clients half of the file descriptors, so they cannot stop the node from voting.
 func getConnectionLimit() int {
@@ -50,7 +50,7 @@ type limitedListener struct {
 	nextRecentIndex int
 }
 
-func newLimitedListener(listener net.Listener, config *Config) *limitedListener {
+func newLimitedListener(listener net.Listener, config *FrontConfig) *limitedListener {
 	l := &limitedListener{Listener: listener, limit: int64(cmp.Or(config.MaxConnections, getConnectionLimit())), tlsConfig: config.TLS.Clone()}
 	if l.budget.limitBytes = config.MaxMemoryBytes; l.tlsConfig != nil {
 		l.tlsConfig.NextProtos = []string{"h2", "http/1.1"}

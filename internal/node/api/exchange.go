@@ -45,15 +45,15 @@ type exchangeKey struct{}
 func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeKey{}).(*exchange) }
 
 // serveExchange calls the handler with an exchange.
-func (s *Server) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
-	e := &exchange{ResponseWriter: w, monitor: &s.stalls, connection: getConnection(r.Context()), request: r, startTime: time.Now()}
+func (f *Front) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
+	e := &exchange{ResponseWriter: w, monitor: &f.stalls, connection: getConnection(r.Context()), request: r, startTime: time.Now()}
 	headerBytes := measureHeaders(r)
 	if e.connection != nil {
 		e.beginUsage(handlerBytes + headerBytes)
 		defer e.endUsage()
 	}
 	if headerBytes > maxUnchargedHeaderBytes {
-		usedBytes, limitBytes := s.selectHeaderLimit(r)
+		usedBytes, limitBytes := f.selectHeaderLimit(r)
 		defer usedBytes.Add(-headerBytes)
 		if usedBytes.Add(headerBytes) > limitBytes {
 			// A refusal would hold the headers until the client has read it.

@@ -16,11 +16,12 @@ const (
 )
 
 // selectHeaderLimit returns the counter and the limit for the large headers of r.
-func (s *Server) selectHeaderLimit(r *http.Request) (usedBytes *atomic.Int64, limitBytes int64) {
-	if s.config.Token != "" && !hasToken(r, sha256.Sum256([]byte(s.config.Token))) {
-		return &s.unauthorizedHeaderBytes, maxUnauthorizedHeaderBytes
+func (f *Front) selectHeaderLimit(r *http.Request) (usedBytes *atomic.Int64, limitBytes int64) {
+	lacksToken := f.access.Token != "" && !hasToken(r, sha256.Sum256([]byte(f.access.Token)))
+	if lacksToken || (f.access.requiresCertificate() && !hasClientCertificate(r)) {
+		return &f.unauthorizedHeaderBytes, maxUnauthorizedHeaderBytes
 	}
-	return &s.largeHeaderBytes, maxLargeHeaderBytes
+	return &f.largeHeaderBytes, maxLargeHeaderBytes
 }
 
 // measureHeaders returns the approximate memory of the headers of r.

@@ -67,8 +67,8 @@ func (m *metrics) observeSubmission(response *apitypes.SubmitResponse, hasWaited
 	}
 }
 
-// measureCertificateValidity returns the seconds until the served certificate expires. config may be nil.
-func measureCertificateValidity(config *tls.Config) float64 {
+// MeasureCertificateValidity returns the seconds until the served certificate expires. config may be nil.
+func MeasureCertificateValidity(config *tls.Config) float64 {
 	if config != nil && config.GetCertificate != nil {
 		if certificate, err := config.GetCertificate(nil); err == nil {
 			return time.Until(certificate.Leaf.NotAfter).Seconds()
@@ -96,7 +96,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendFencingGauges(status.Fencing)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))
 	sink.sendGauge("api_certificate_remaining_seconds", "Time until the API's certificate expires, or +Inf without TLS.",
-		measureCertificateValidity(c.server.config.TLS))
+		MeasureCertificateValidity(c.server.config.TLS))
 	sink.sendGauge("slot_seconds", "Duration of a slot.", c.server.config.Genesis.SlotDuration().Seconds())
 	sink.sendGauge("finalized_height", "Height of the last finalized block.", float64(status.Finalized.Height))
 	finalityAge, _ := c.server.getFinalityAge()

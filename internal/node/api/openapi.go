@@ -19,11 +19,11 @@ const (
 )
 
 // newHumaAPI omits Huma's documentation page, which loads scripts from a CDN.
-func newHumaAPI(mux *http.ServeMux) huma.API {
+func newHumaAPI(mux *http.ServeMux, title string) huma.API {
 	return humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{
 			OpenAPI: "3.1.0",
-			Info:    &huma.Info{Title: "Marrow", Version: "1"},
+			Info:    &huma.Info{Title: title, Version: "1"},
 			Components: &huma.Components{
 				Schemas:         huma.NewMapRegistry("#/components/schemas/", nameSchema),
 				SecuritySchemes: map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}},
@@ -47,10 +47,10 @@ func nameSchema(t reflect.Type, hint string) string {
 }
 
 // describeContent documents a body that has one of bodyTypes.
-func (s *Server) describeContent(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.MediaType {
+func (f *Front) describeContent(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.MediaType {
 	schema := new(huma.Schema)
 	for _, bodyType := range bodyTypes {
-		schema.AnyOf = append(schema.AnyOf, s.api.OpenAPI().Components.Schemas.Schema(bodyType, true, ""))
+		schema.AnyOf = append(schema.AnyOf, f.api.OpenAPI().Components.Schemas.Schema(bodyType, true, ""))
 	}
 	if len(bodyTypes) == 1 {
 		schema = schema.AnyOf[0]
@@ -59,10 +59,10 @@ func (s *Server) describeContent(mediaType string, bodyTypes ...reflect.Type) ma
 }
 
 // describeResponses documents an operation whose response Huma cannot infer.
-func (s *Server) describeResponses(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.Response {
+func (f *Front) describeResponses(mediaType string, bodyTypes ...reflect.Type) map[string]*huma.Response {
 	return map[string]*huma.Response{
-		"200":     {Description: "OK", Content: s.describeContent(mediaType, bodyTypes...)},
-		"default": {Description: "Error", Content: s.describeContent(new(apitypes.Problem).ContentType(""), reflect.TypeFor[apitypes.Problem]())},
+		"200":     {Description: "OK", Content: f.describeContent(mediaType, bodyTypes...)},
+		"default": {Description: "Error", Content: f.describeContent(new(apitypes.Problem).ContentType(""), reflect.TypeFor[apitypes.Problem]())},
 	}
 }
 

@@ -111,7 +111,7 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 		permits = s.policies.upload.limiter
 	}
 	if p == s.policies.download {
-		e.maxBytesWithoutPermit = min(maxUnsentResponseBytes, s.config.MaxMemoryBytes/4)
+		e.maxBytesWithoutPermit = min(maxUnsentResponseBytes, s.access.MaxMemoryBytes/4)
 	}
 	defer e.releasePermit()
 	defer e.flushStream()
@@ -129,12 +129,12 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 }
 
 // replacePermit gives r a permit of permits, and then releases the one that it has held.
-func (s *Server) replacePermit(r *http.Request, permits *limiter.Limiter) error {
+func (f *Front) replacePermit(r *http.Request, permits *limiter.Limiter) error {
 	e := getExchange(r)
 	if e.limiter == permits {
 		return nil
 	}
-	if err := s.acquirePermit(r.Context(), permits); err != nil {
+	if err := f.acquirePermit(r.Context(), permits); err != nil {
 		return err
 	}
 	e.releasePermit()
@@ -150,15 +150,15 @@ func (e *exchange) releasePermit() {
 }
 
 // acquirePermit takes the permit of a stalled request if none is free.
-func (s *Server) acquirePermit(ctx context.Context, permits *limiter.Limiter) error {
+func (f *Front) acquirePermit(ctx context.Context, permits *limiter.Limiter) error {
 	if permits.TryAcquire() {
 		return nil
 	}
-	if s.stalls.abortStalled(permits) {
+	if f.stalls.abortStalled(permits) {
 		return permits.AcquireWithin(ctx, maxReadQueueDelay)
 	}
 	// A holder that is not stalled yet may be before the queue's delay ends.
-	defer time.AfterFunc(stallTimeout, func() { s.stalls.abortStalled(permits) }).Stop()
+	defer time.AfterFunc(stallTimeout, func() { f.stalls.abortStalled(permits) }).Stop()
 	return permits.Acquire(ctx)
 }
 

@@ -58,8 +58,8 @@ const retryAfterSeconds = "1"
 
 func setRetryAfter(w http.ResponseWriter) { w.Header().Set("Retry-After", retryAfterSeconds) }
 
-func (s *Server) writeProblem(w http.ResponseWriter, err error) {
-	problem := s.reportProblem(err)
+func (f *Front) writeProblem(w http.ResponseWriter, err error) {
+	problem := f.access.ReportProblem(err)
 	if problem.IsRetryable() {
 		setRetryAfter(w)
 	}

@@ -76,7 +76,6 @@ func (s *Server) registerRoutes() {
 	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		s.serveWithPolicy(p.scrape, w, r, func() { s.metrics.handler.ServeHTTP(w, r) })
 	})
-	s.mux.HandleFunc("/", s.serveUnknownRoute)
 	describeQuotedIntegers(schemas)
 }
 

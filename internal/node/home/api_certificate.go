@@ -28,9 +28,12 @@ func (h *Home) LoadAPITLS(logger *slog.Logger) (*tls.Config, error) {
 	if h.Config.TLSKeyFile == "" {
 		return nil, nil
 	}
-	files := &certificateFiles{
-		certificatePath: h.ResolvePath(h.Config.TLSCertificateFile), keyPath: h.ResolvePath(h.Config.TLSKeyFile), logger: logger,
-	}
+	return LoadServerTLS(h.ResolvePath(h.Config.TLSCertificateFile), h.ResolvePath(h.Config.TLSKeyFile), logger)
+}
+
+// LoadServerTLS is LoadAPITLS for the PEM files at certificatePath and keyPath.
+func LoadServerTLS(certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
+	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath, logger: logger}
 	if err := files.loadCertificate(); err != nil {
 		return nil, err
 	}
@@ -44,7 +47,7 @@ func (f *certificateFiles) loadCertificate() error {
 	}
 	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
 	if err != nil {
-		return fmt.Errorf("load tls_certificate_file and tls_key_file: %w", err)
+		return fmt.Errorf("load the TLS certificate %s and its key %s: %w", f.certificatePath, f.keyPath, err)
 	}
 	f.current = &certificate
 	return nil

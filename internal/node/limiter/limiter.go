@@ -24,7 +24,7 @@ type Limiter struct {
 func New(name string, permitCount, maxQueued int, maxDelay time.Duration) *Limiter {
 	return &Limiter{
 		permits: semaphore.NewWeighted(int64(permitCount)), maxQueued: int64(maxQueued), maxDelay: maxDelay,
-		overloaded: apitypes.NewProblem(apitypes.CodeOverloaded, "the node is at its limit of concurrent %s (%d)", name, permitCount),
+		overloaded: apitypes.NewProblem(apitypes.CodeOverloaded, "the server is at its limit of concurrent %s (%d)", name, permitCount),
 	}
 }
 
