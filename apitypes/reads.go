@@ -1,6 +1,9 @@
 package apitypes
 
 import (
+	"cmp"
+	"fmt"
+
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/types"
 )
@@ -11,9 +14,24 @@ import (
 type Balance struct {
 	AtBlock
 	Account types.Account `json:"account"`
-	Balance string        `json:"balance"`
-	// IsProven is set by the Go client if the genesis or a state root proves Balance.
+	// Balance is the sum of the account's entries. Open holds have Reserved a part of it, and the rest is Available.
+	// A node omits both for an earlier height.
+	Balance   string `json:"balance"`
+	Reserved  string `json:"reserved,omitzero"`
+	Available string `json:"available,omitzero"`
+	// IsProven is set by the Go client if the genesis or a state root proves the amounts.
 	IsProven bool `json:"-"`
+}
+
+// ComputeAvailable returns balance minus reserved, which must have the same number of decimals.
+func ComputeAvailable(balance, reserved string) (string, error) {
+	decimals := types.CountDecimals(balance)
+	total, totalErr := types.ParseAmount(balance, decimals)
+	part, partErr := types.ParseAmount(reserved, decimals)
+	if part > total {
+		partErr = fmt.Errorf("reserved amount %.48q exceeds the balance %.48q", reserved, balance)
+	}
+	return types.FormatAmount(total-part, decimals), cmp.Or(totalErr, partErr)
 }
 
 // BalancesRequest is the body of POST /v1/balances.
@@ -38,7 +56,9 @@ type MemberBalances struct {
 	// Balances[n] is that of the account with the number FirstNumber+n.
 	FirstNumber uint32   `json:"first_number"`
 	Balances    []string `json:"balances"`
-	// IsProven is set by the Go client if the genesis or a state root proves Balances.
+	// Reserved has the part of each balance that open holds have reserved. A node omits it for an earlier height.
+	Reserved []string `json:"reserved,omitempty"`
+	// IsProven is set by the Go client if the genesis or a state root proves the amounts.
 	IsProven bool `json:"-"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitzero"`
@@ -162,6 +182,9 @@ type BlockCounts struct {
 	DuplicateCount   int `json:"duplicate_count"`
 	EntryCount       int `json:"entry_count"`
 	PenaltyCount     int `json:"penalty_count"`
+	// OpenedCount counts the items that are reserved or queued, and ClosedCount the final outcomes of open payments.
+	OpenedCount int `json:"opened_count,omitzero"`
+	ClosedCount int `json:"closed_count,omitzero"`
 }
 
 // BlockList is a page of blocks, newest first.
@@ -188,13 +211,13 @@ type EraList struct {
 	Eras       []types.EraProof `json:"eras"`
 }
 
-// Entry is one movement of money.
+// Entry is one movement of money. In a list of events it can also be a notice, which moves none.
 type Entry struct {
 	AtBlock
 	Index uint32 `json:"index"`
 	// Cursor resumes after this entry on any node.
 	Cursor string          `json:"cursor"`
-	Kind   types.EntryKind `json:"kind" enum:"transfer,deposit,payout,reward,penalty"`
+	Kind   types.EntryKind `json:"kind" enum:"transfer,deposit,payout,reward,penalty,notice"`
 	From   types.Account   `json:"from"`
 	To     types.Account   `json:"to"`
 	Amount string          `json:"amount"`
@@ -204,13 +227,31 @@ type Entry struct {
 	Details types.Ciphertext `json:"details,omitzero"`
 	// Key signed the transfer, or the operation that made the deposit.
 	Key types.PublicKey `json:"key,omitzero"`
-	// Validator is set for every kind except transfer.
+	// ItemKind, Status and Terms are those of the receipt, unless that is of a plain transfer.
+	ItemKind types.ItemKind `json:"item_kind,omitzero" enum:"hold,queued_transfer,recall,recall_refusal"`
+	Status   types.Status   `json:"status,omitzero" enum:"settled,reserved,queued,rejected,canceled,timed_out"`
+	types.Terms
+	// FirstHeight and FirstIndex are set for the final outcome of an open payment, and locate the payment's item.
+	FirstHeight uint64 `json:"first_height,omitzero"`
+	FirstIndex  uint32 `json:"first_index,omitzero"`
+	// IsGrouped marks the entries that gridlock resolution has applied at once in this block.
+	IsGrouped bool `json:"grouped,omitzero"`
+	// Validator is set for every kind except transfer and notice.
 	Validator *types.NodeID `json:"validator,omitzero"`
 	// EvidenceIndex is a penalty's index in its block's evidence.
 	EvidenceIndex *uint32 `json:"evidence_index,omitzero"`
 	// Balance, in a statement, is the account's or the member's balance after the entry.
 	Balance string `json:"balance,omitzero"`
+	// CountedCursor is set by the Go client in a member's events. It is Cursor with the number of events so
+	// far, if that is known. A reader that resumes from it detects a gap, however long it was away.
+	CountedCursor string `json:"-"`
 }
+
+// HasItem reports whether the entry belongs to an item with the fields of a transfer.
+func (e *Entry) HasItem() bool { return e.Kind == types.EntryTransfer || e.Kind == types.EntryNotice }
+
+// GetResumeCursor returns CountedCursor if that is set, and otherwise Cursor.
+func (e *Entry) GetResumeCursor() string { return cmp.Or(e.CountedCursor, e.Cursor) }
 
 // EntryList is a page of entries in ledger order.
 type EntryList struct {

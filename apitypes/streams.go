@@ -6,7 +6,12 @@ const CursorLatest = "latest"
 // The names of server-sent events.
 const (
 	EventEntry = "entry"
-	EventVote  = "vote"
+	// EventNotice has an Entry of the kind notice.
+	EventNotice = "notice"
+	// EventStart names the block after which the FinalOutcomes of a stream begin.
+	EventStart         = "start"
+	EventFinalOutcomes = "final_outcomes"
+	EventVote          = "vote"
 	// EventProgress only advances the cursor.
 	EventProgress = "progress"
 	EventOpening  = "opening"

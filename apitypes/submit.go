@@ -2,6 +2,7 @@ package apitypes
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -53,7 +54,7 @@ type SubmitRequest struct {
 type SubmitResponse struct {
 	AtBlock
 	Results []Result `json:"results"`
-	// Proofs has one element per height of a settled or rejected outcome.
+	// Proofs has one element per height of an outcome that has a receipt.
 	Proofs []BlockProof `json:"proofs,omitzero"`
 }
 
@@ -77,18 +78,21 @@ type Result struct {
 	Refusal *Problem `json:"-"`
 }
 
-// Outcome answers one transfer or operation. Either Error or Status is set. A
-// Client returns a settled or rejected outcome only after verifying it.
+// Outcome answers one transfer or operation. Either Error or Status is set. It is the ID's first
+// outcome, so a payment that is reserved or queued here may have ended since. A Client returns
+// an outcome that has a receipt only after verifying it.
 type Outcome struct {
 	ID     string       `json:"id"`
-	Status types.Status `json:"status,omitzero" enum:"unknown,pending,settled,rejected,expired"`
+	Status types.Status `json:"status,omitzero" enum:"unknown,pending,settled,rejected,expired,reserved,queued,canceled,timed_out"`
 	Reason string       `json:"reason,omitzero"`
-	// Height and Index locate a settled or rejected outcome in a block's outcome tree.
+	// Height and Index locate an outcome that has a receipt in a block's outcome tree.
 	Height uint64 `json:"height,omitzero"`
 	Index  uint32 `json:"index,omitzero"`
 	// Key is set if the outcome is that of the same item signed with another key.
-	Key   *types.PublicKey `json:"key,omitzero"`
-	Error *Problem         `json:"error,omitzero"`
+	Key *types.PublicKey `json:"key,omitzero"`
+	// Terms is set if the outcome is that of the same item with other terms, which then apply.
+	Terms *types.Terms `json:"terms,omitzero"`
+	Error *Problem     `json:"error,omitzero"`
 
 	// Proof is set by a Client that has verified the outcome.
 	Proof OutcomeProof `json:"-"`
@@ -101,7 +105,7 @@ type OutcomeProof interface {
 	BuildReceipt(index uint32) *types.Receipt
 }
 
-// Receipt returns the verified receipt of a settled or rejected outcome, and nil
+// Receipt returns the verified receipt of an outcome that has one, and nil
 // otherwise. Its Finality is shared and read-only. Client.AttachEras completes it
 // for offline use.
 func (o *Outcome) Receipt() *types.Receipt {
@@ -122,13 +126,11 @@ func (o *Outcome) IsDuplicatePayment() bool {
 	return o.Reason == types.OutcomeDuplicatePayment.String() || (o.Error != nil && o.Error.Code == CodeDuplicatePayment)
 }
 
-// HasReceipt reports whether the outcome is settled or rejected.
-func (o *Outcome) HasReceipt() bool { return HasReceipt(o.Status) }
+// HasReceipt reports whether the outcome is open or final.
+func (o *Outcome) HasReceipt() bool { return o.Status.HasReceipt() }
 
-// HasReceipt reports whether status is settled or rejected.
-func HasReceipt(status types.Status) bool {
-	return status == types.StatusSettled || status == types.StatusRejected
-}
+// HasReceipt reports whether status has a receipt and is final. Status.HasReceipt includes the open statuses.
+func HasReceipt(status types.Status) bool { return status.IsFinal() }
 
 // LookupRequest is the body of POST /v1/outcomes.
 type LookupRequest struct {
@@ -150,14 +152,26 @@ type LookupResponse struct {
 type Lookup struct {
 	AtBlock
 	ID     string       `json:"id"`
-	Status types.Status `json:"status" enum:"unknown,pending,settled,rejected,expired"`
-	// Receipt is set if Status is settled or rejected.
+	Status types.Status `json:"status" enum:"unknown,pending,settled,rejected,expired,reserved,queued,canceled,timed_out"`
+	// Receipt is the latest one, if Status is open or final.
 	Receipt *types.Receipt `json:"receipt,omitzero"`
+	// SecondaryReceipt is set if ID is a secondary ID of a payment that was open and has ended. It
+	// shows that this payment has used the ID. Receipt is then that of the payment's own ID.
+	SecondaryReceipt *types.Receipt `json:"secondary_receipt,omitzero"`
 }
 
-// GetAnswerHeight returns the receipt's height, or else the height up to which the ID has no outcome.
+// ListReceipts returns those of Receipt and SecondaryReceipt that are set.
+func (l *Lookup) ListReceipts() []*types.Receipt {
+	isAbsent := func(receipt *types.Receipt) bool { return receipt == nil }
+	return slices.DeleteFunc([]*types.Receipt{l.Receipt, l.SecondaryReceipt}, isAbsent)
+}
+
+// IsSecondaryID reports whether a payment has used ID as a secondary ID.
+func (l *Lookup) IsSecondaryID() bool { return l.Receipt != nil && l.Receipt.ID != l.ID }
+
+// GetAnswerHeight returns the height of a final receipt, or else the height up to which the ID has no final outcome.
 func (l Lookup) GetAnswerHeight() uint64 {
-	if l.Receipt != nil {
+	if l.Receipt != nil && !l.Status.IsOpen() {
 		return l.Receipt.Height
 	}
 	return l.Height

@@ -36,6 +36,7 @@ type (
 	MemberList       = apitypes.MemberList
 	Observer         = apitypes.Observer
 	ObserverList     = apitypes.ObserverList
+	OpenPaymentList  = apitypes.OpenPaymentList
 	Outcome          = apitypes.Outcome
 	Penalty          = apitypes.Penalty
 	PenaltyList      = apitypes.PenaltyList

@@ -164,13 +164,17 @@ func (p *balanceProver) listGenesisAmounts() (amounts []uint64, isKnown bool) {
 func (p *balanceProver) readState(height uint64) *accountState {
 	state := &accountState{amounts: p.proven.ComputeAmounts(height)}
 	if state.entryCount, state.isCounted = p.proven.CountEntries(height); p.isSummed {
-		var total uint64
-		for _, amount := range state.amounts {
-			total += amount
-		}
-		state.amounts = []uint64{total}
+		state.amounts, state.reserved = sumAmounts(state.amounts), sumAmounts(state.reserved)
 	}
 	return state
+}
+
+func sumAmounts(amounts []uint64) []uint64 {
+	var total uint64
+	for _, amount := range amounts {
+		total += amount
+	}
+	return []uint64{total}
 }
 
 // computeState returns the state after the block with header, which is in the range of p.proven or the next one.
@@ -189,10 +193,25 @@ func (p *balanceProver) computeState(ctx context.Context, header *types.Header) 
 			return nil, err
 		}
 	}
-	for entry := range p.lastBlock.Entries() {
-		p.applyEntry(state, entry.From, entry.To, entry.Amount)
+	for event := range p.lastBlock.Events() {
+		p.applyEvent(state, &event)
 	}
 	return state, nil
+}
+
+// applyEvent changes all fields of state by an entry or a notice.
+func (p *balanceProver) applyEvent(state *accountState, event *types.Entry) {
+	if event.Kind != types.EntryNotice {
+		p.applyEntry(state, event.From, event.To, event.Amount)
+	}
+	if event.Kind == types.EntryNotice || event.IsLater() {
+		state.eventCount += countSides(types.SelectMember(p.selector.Member), event.From, event.To)
+	}
+	if event.Outcome == types.OutcomeReserved {
+		state.reserved = p.applyMovement(state.reserved, types.Account{}, event.From, event.Amount)
+	} else if event.IsLater() && event.ItemKind == types.ItemHold {
+		state.reserved = p.applyMovement(state.reserved, event.From, types.Account{}, event.Amount)
+	}
 }
 
 // applyMovement changes amounts by a proven entry, and extends them to its accounts.
@@ -218,7 +237,7 @@ func padAmounts(amounts []uint64, minLength int) []uint64 {
 	return append(amounts, make([]uint64, max(0, minLength-len(amounts)))...)
 }
 
-func (p *balanceProver) compareAmounts(claimed, proven []uint64, height uint64) error {
+func (p *balanceProver) compareAmounts(name string, claimed, proven []uint64, height uint64) error {
 	claimed, proven = padAmounts(claimed, len(proven)), padAmounts(proven, len(claimed))
 	for offset := range proven {
 		if claimed[offset] == proven[offset] {
@@ -228,8 +247,8 @@ func (p *balanceProver) compareAmounts(claimed, proven []uint64, height uint64) 
 		if !p.isSummed {
 			subject = types.AccountSelector{Member: subject.Member, Number: subject.Number + uint32(offset)}
 		}
-		return fmt.Errorf("%w: the node's answers give %v the balance %s at height %d, but the proven balance is %s",
-			ErrInvalidResponse, subject, types.FormatAmount(claimed[offset], decimals), height, types.FormatAmount(proven[offset], decimals))
+		return fmt.Errorf("%w: the node's answers give %v the %s %s at height %d, but the proven %s is %s",
+			ErrInvalidResponse, subject, name, types.FormatAmount(claimed[offset], decimals), height, name, types.FormatAmount(proven[offset], decimals))
 	}
 	return nil
 }
@@ -306,8 +325,9 @@ func (c *Client) verifyBlockTime(ctx context.Context, at AtBlock) (*types.Header
 type balanceAnswer struct {
 	AtBlock
 	selector types.AccountSelector
-	balances []string
-	isProven bool
+	// reserved is nil if it is unknown.
+	balances, reserved []string
+	isProven           bool
 }
 
 // verifyBalances sets answer.isProven. If isLatest is set and answer is too old for a proof, it replaces the block and the balances by proven ones.
@@ -322,11 +342,10 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 	if err != nil {
 		return err
 	}
-	genesis, amounts := c.config.Genesis, make([]uint64, len(answer.balances))
-	for offset, balance := range answer.balances {
-		if amounts[offset], err = types.ParseAmount(balance, genesis.Decimals); err != nil {
-			return markInvalid(err)
-		}
+	genesis := c.config.Genesis
+	amounts, err := parseAmounts(answer.balances, genesis.Decimals)
+	if err != nil {
+		return err
 	}
 	prover := balanceProver{client: c, selector: answer.selector}
 	if answer.isProven, err = prover.verifyState(ctx, header, accountState{amounts: amounts}); err != nil {
@@ -345,12 +364,50 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 		if header, err = c.readFinalHeader(ctx, prover.proven.LastHeight); err != nil {
 			return err
 		}
-		amounts = prover.proven.ComputeAmounts(header.Height)
+		amounts, answer.reserved = prover.proven.ComputeAmounts(header.Height), nil
 		answer.AtBlock, answer.isProven = AtBlock{Height: header.Height, BlockTime: genesis.SlotEnd(header.Slot)}, true
 	}
-	answer.balances = make([]string, max(len(answer.balances), len(amounts)))
-	for offset, amount := range padAmounts(amounts, len(answer.balances)) {
-		answer.balances[offset] = types.FormatAmount(amount, genesis.Decimals)
+	answer.balances = formatAmounts(padAmounts(amounts, len(answer.balances)), genesis.Decimals)
+	return prover.verifyReserved(ctx, header, answer)
+}
+
+// verifyReserved checks answer.reserved, and sets it if a proof covers the block with header. A proven answer gets no unproven one.
+func (p *balanceProver) verifyReserved(ctx context.Context, header *types.Header, answer *balanceAnswer) error {
+	decimals, state := p.client.config.Genesis.Decimals, new(accountState)
+	claimed, err := parseAmounts(answer.reserved, decimals)
+	switch {
+	case err != nil || !answer.isProven:
+		return err
+	case header.Height == 0:
+	case p.proven == nil || header.Height < p.proven.FirstHeight:
+		answer.reserved = nil
+		return nil
+	default:
+		state, err = p.computeState(ctx, header)
 	}
-	return nil
+	if err == nil && answer.reserved != nil {
+		err = p.compareAmounts("reserved amount", claimed, state.reserved, header.Height)
+	}
+	if err == nil {
+		answer.reserved = formatAmounts(padAmounts(state.reserved, len(answer.balances))[:len(answer.balances)], decimals)
+	}
+	return err
+}
+
+func parseAmounts(texts []string, decimals uint8) (amounts []uint64, err error) {
+	amounts = make([]uint64, len(texts))
+	for offset := 0; offset < len(texts) && err == nil; offset++ {
+		amounts[offset], err = types.ParseAmount(texts[offset], decimals)
+	}
+	return amounts, markInvalid(err)
+}
+
+func formatAmounts(amounts []uint64, decimals uint8) []string {
+	texts := slices.Repeat([]string{types.FormatAmount(0, decimals)}, len(amounts))
+	for offset, amount := range amounts {
+		if amount != 0 {
+			texts[offset] = types.FormatAmount(amount, decimals)
+		}
+	}
+	return texts
 }

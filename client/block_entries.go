@@ -16,7 +16,12 @@ const (
 
 // needsBlock reports whether entry has a kind that only its block proves.
 func needsBlock(entry *Entry) bool {
-	return entry.Kind != types.EntryTransfer && entry.Kind != types.EntryReward
+	return !entry.HasItem() && entry.Kind != types.EntryReward
+}
+
+// isDense reports whether the block with header is a smaller proof of entryCount entries than their own proofs.
+func isDense(header *types.Header, entryCount int) bool {
+	return entryCount >= minDenseEntries && int(header.OutcomeCount) <= itemsPerReceipt*entryCount
 }
 
 // groupUnprovenByHeight returns the indexes of the entries that still need a proof.
@@ -40,7 +45,7 @@ func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, posit
 		err := c.retry(ctx, func(current *attempt) error {
 			current.minHeight = height
 			header, err := c.fetchSharedHeader(ctx, current, height)
-			if err != nil || int(header.OutcomeCount) > itemsPerReceipt*len(indexes) {
+			if err != nil || !isDense(header, len(indexes)) {
 				return err
 			}
 			return c.locateInBlock(ctx, current, entries, indexes, positions)
@@ -76,15 +81,22 @@ func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []
 		return err
 	}
 	genesis, header := c.config.Genesis, &block.Header
-	for proven := range block.Entries() {
+	for proven := range block.Events() {
 		entry := &entries[indexes[0]]
 		if proven.Index != entry.Index {
 			continue
 		}
-		if !entry.BlockTime.Equal(genesis.SlotEnd(header.Slot)) || !isSameEntry(entry, &proven, genesis.Decimals) {
+		leafIndex, isProven := proven.Index-block.Results.GetEntryIndex(0), false
+		if proven.IsLater() {
+			later := &block.Results.Later[int(leafIndex)-len(block.Results.Outcomes)]
+			isProven = entry.IsGrouped == later.IsGrouped && isLeafOfEntry(genesis, header, later.HashOutcome(), entry)
+		} else {
+			isProven = entry.BlockTime.Equal(genesis.SlotEnd(header.Slot)) && isSameEntry(entry, &proven, genesis.Decimals)
+		}
+		if !isProven {
 			break
 		}
-		positions[indexes[0]] = itemPosition{height, proven.Index - block.Results.GetEntryIndex(0)}
+		positions[indexes[0]] = itemPosition{height, leafIndex}
 		if indexes = indexes[1:]; len(indexes) == 0 {
 			return nil
 		}
@@ -102,6 +114,8 @@ func parseEntry(entry *Entry, decimals uint8) (types.Entry, error) {
 	claimed := types.Entry{
 		Height: entry.Height, Index: entry.Index, Kind: entry.Kind, From: entry.From, To: entry.To, Amount: amount,
 		ID: entry.ID, Memo: entry.Memo, Details: entry.Details, Key: entry.Key,
+		ItemKind: entry.ItemKind, Outcome: convertEventStatus(entry.Status), Terms: entry.Terms,
+		FirstHeight: entry.FirstHeight, FirstIndex: entry.FirstIndex, IsGrouped: entry.IsGrouped,
 	}
 	if entry.Validator != nil {
 		claimed.Validator = *entry.Validator

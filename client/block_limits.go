@@ -41,7 +41,7 @@ func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer)
 	chunkBytes, chunkItems := 0, 0
 	for index := range transfers {
 		item = transfers[index].AppendItem(item[:0])
-		itemBytes := kindBytes + len(item) + detailsLengthBytes + len(transfers[index].Details)
+		itemBytes := kindBytes + len(item) + transfers[index].Kind.MeasureTerms() + detailsLengthBytes + len(transfers[index].Details)
 		for _, id := range transfers[index].SecondaryIDs.List() {
 			itemBytes += kindBytes + 1 + len(id)
 		}

@@ -72,7 +72,7 @@ type Config struct {
 	// marks as disputed. If it returns nil, the read returns that answer. Without it,
 	// the read fails with the problem.
 	OnDisputed func(*Problem) error
-	// OnUnprovenRange is called if WatchEntries cannot prove that it has received all entries of a range of blocks,
+	// OnUnprovenRange is called if WatchEntries or WatchEvents cannot prove that it has received all entries of a range of blocks,
 	// or ends before a due check of them is complete.
 	OnUnprovenRange func(firstHeight, lastHeight uint64)
 	// AllowsStaleReads accepts the latest state of a node that is behind. Without it, such a read fails over.
@@ -115,6 +115,7 @@ type Client struct {
 	// getGenesisVerifier returns the verifier that checks receipts for third parties.
 	getGenesisVerifier  func() *verify.Verifier
 	checkpointSemaphore chan struct{}
+	finalWatchers       finalWatchers
 }
 
 // New validates config and returns a client. It makes no request.
@@ -156,8 +157,11 @@ func New(config Config) (*Client, error) {
 	return c, errors.Join(finalityErr, chainErr, headerErr)
 }
 
-// Close releases idle connections.
-func (c *Client) Close() { (&http.Client{Transport: c.config.Transport}).CloseIdleConnections() }
+// Close ends the waits for final receipts, and releases idle connections.
+func (c *Client) Close() {
+	c.finalWatchers.stopAll()
+	(&http.Client{Transport: c.config.Transport}).CloseIdleConnections()
+}
 
 func parseBaseURL(text string, hasToken bool) (string, error) {
 	parsed, err := url.Parse(strings.TrimSpace(text))

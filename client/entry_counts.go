@@ -20,6 +20,10 @@ type accountState struct {
 	// entryCount is that of stateproof.ProvenBalances. isCounted is set if it follows from a proof, and every later block counts entries.
 	entryCount uint64
 	isCounted  bool
+	// reserved has the reserved part of each amount, and eventCount is that of stateproof.ProvenBalances.
+	// Both are set only by computeState.
+	reserved   []uint64
+	eventCount uint64
 }
 
 // countSides returns what an entry between two accounts adds to the entry count of selector.
@@ -39,7 +43,7 @@ func (p *balanceProver) applyEntry(state *accountState, from, to types.Account, 
 }
 
 func (p *balanceProver) compareStates(claimed, proven *accountState, height uint64) error {
-	err := p.compareAmounts(claimed.amounts, proven.amounts, height)
+	err := p.compareAmounts("balance", claimed.amounts, proven.amounts, height)
 	if err == nil && claimed.isCounted && proven.isCounted && claimed.entryCount != proven.entryCount {
 		return p.newOmissionError(claimed.entryCount, proven.entryCount, height)
 	}

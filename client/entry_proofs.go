@@ -26,7 +26,7 @@ func (c *Client) verifiesEntries() bool { return c.config.Genesis != nil && !c.c
 
 // followVerified passes to handle, in order, the entries that follow produces, once they are verified.
 // It verifies those that have arrived in batches, and returns the error of follow after the last one.
-func (c *Client) followVerified(ctx context.Context, query EntryQuery, handle func(*Entry) error, follow func(context.Context, func(*Entry) error) error) error {
+func (c *Client) followVerified(ctx context.Context, scope *entryScope, handle func(*Entry) error, follow func(context.Context, func(*Entry) error) error) error {
 	if !c.verifiesEntries() {
 		return follow(ctx, handle)
 	}
@@ -44,7 +44,7 @@ func (c *Client) followVerified(ctx context.Context, query EntryQuery, handle fu
 			}
 		})
 	})
-	err := c.handleVerified(ctx, newEntryScope(query), unverified, handle)
+	err := c.handleVerified(ctx, scope, unverified, handle)
 	cancel()
 	return cmp.Or(err, producer.Wait())
 }
@@ -86,6 +86,20 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 			return markInvalid(err)
 		}
 	}
+	for len(entries) > 0 {
+		count := 1
+		for count < len(entries) && compareArrivals(entries[count-1], entries[count]) < 0 {
+			count++
+		}
+		if err := c.verifyAscendingEntries(ctx, entries[:count], scope); err != nil {
+			return err
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
+func (c *Client) verifyAscendingEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
 	// The height of a position is 0 until its entry is proven.
 	positions := make([]itemPosition, len(entries))
 	if err := c.locateInDenseBlocks(ctx, entries, positions); err != nil {
@@ -104,22 +118,21 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 		}
 	}
 	for index, position := range positions {
-		if entries[index].Kind != types.EntryTransfer {
-			continue
-		}
-		if !position.isAfter(scope.previousTransfer) {
+		if entries[index].HasItem() && !scope.advanceOrder(&scope.leafOrder, &entries[index], position) {
 			return fmt.Errorf("%w: entry %.48q with ID %q is repeated or out of order", ErrInvalidResponse, entries[index].Cursor, entries[index].ID)
 		}
-		scope.previousTransfer = position
 	}
-	return c.verifyByExcerpts(ctx, entries, excerptIndexes, positions)
+	if err := c.verifyByExcerpts(ctx, entries, excerptIndexes, positions); err != nil {
+		return err
+	}
+	return c.verifyFirstDetails(ctx, entries, positions, scope)
 }
 
-// locateByReceipts applies locateTransfers to the unproven transfers among entries.
+// locateByReceipts applies locateTransfers to the unproven plain transfers among entries.
 func (c *Client) locateByReceipts(ctx context.Context, entries []Entry, positions []itemPosition) error {
 	indexesByPayer := map[string][]int{}
 	for index := range entries {
-		if entry := &entries[index]; entry.Kind == types.EntryTransfer && positions[index].height == 0 {
+		if entry := &entries[index]; entry.Kind == types.EntryTransfer && entry.ItemKind == 0 && positions[index].height == 0 {
 			indexesByPayer[entry.From.Member] = append(indexesByPayer[entry.From.Member], index)
 		}
 	}
@@ -179,7 +192,7 @@ func (c *Client) locateTransfers(ctx context.Context, current *attempt, entries 
 
 // isReceiptOfEntry ignores the key of a receipt whose protocol version does not prove it.
 func isReceiptOfEntry(receipt *types.Receipt, entry *Entry) bool {
-	return receipt.Status == types.StatusSettled && receipt.Height == entry.Height && receipt.BlockTime.Equal(entry.BlockTime) &&
+	return receipt.Status == types.StatusSettled && receipt.Kind == 0 && receipt.Height == entry.Height && receipt.BlockTime.Equal(entry.BlockTime) &&
 		receipt.From == entry.From && receipt.To == entry.To && receipt.Amount == entry.Amount && receipt.Memo == entry.Memo &&
 		(receipt.Key == types.PublicKey{} || receipt.Key == entry.Key)
 }

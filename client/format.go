@@ -18,7 +18,7 @@ func (c *Client) SelectFormat(ctx context.Context, transaction *types.Transactio
 	if _, err := c.checkBlockTime(ctx); err != nil {
 		return err
 	}
-	if !c.hasItemKinds.Load() && hasSecondaryIDs(transaction) {
+	if !c.hasItemKinds.Load() && needsItemKinds(transaction) {
 		// The check may predate the activation.
 		if _, err := c.fetchLeadingBlockTime(ctx); err != nil {
 			return err
@@ -32,9 +32,9 @@ func hasSelectableFormat(transaction *types.Transaction) bool {
 	return transaction.Operation == nil && transaction.Approvals == nil && !transaction.UsesLegacyFormat
 }
 
-func hasSecondaryIDs(transaction *types.Transaction) bool {
+func needsItemKinds(transaction *types.Transaction) bool {
 	for index := range transaction.Transfers {
-		if transaction.Transfers[index].CountItems() > 1 {
+		if transfer := &transaction.Transfers[index]; transfer.Kind != 0 || transfer.CountItems() > 1 {
 			return true
 		}
 	}
@@ -46,7 +46,7 @@ func hasSecondaryIDs(transaction *types.Transaction) bool {
 func (c *Client) executeInNetworkFormat(
 	ctx context.Context, key crypto.Signer, transaction *types.Transaction,
 ) (outcomes []Outcome, err error) {
-	canChangeFormat := hasSelectableFormat(transaction) && !hasSecondaryIDs(transaction)
+	canChangeFormat := hasSelectableFormat(transaction) && !needsItemKinds(transaction)
 	if err := c.SelectFormat(ctx, transaction); err != nil {
 		return nil, err
 	}

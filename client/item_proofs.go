@@ -26,7 +26,7 @@ const maxCommittingBlockLead = time.Hour
 func (c *Client) locateByItemProofs(ctx context.Context, entries []Entry, positions []itemPosition) error {
 	var unproven []int
 	for index := range entries {
-		if entries[index].Kind == types.EntryTransfer && positions[index].height == 0 {
+		if entries[index].HasItem() && positions[index].height == 0 {
 			unproven = append(unproven, index)
 		}
 	}
@@ -111,9 +111,11 @@ func (c *Client) matchItemProof(
 
 // isLeafOfEntry ignores the key in a block whose protocol version does not prove it.
 func isLeafOfEntry(genesis *types.Genesis, header *types.Header, leaf types.Hash, entry *Entry) bool {
+	outcome := convertEventStatus(entry.Status)
 	receipt := types.Receipt{
-		Status: types.StatusSettled, Member: entry.From.Member, ID: entry.ID,
+		Status: outcome.Status(), Reason: outcome.Reason(), Member: entry.From.Member, ID: entry.ID,
 		From: entry.From, To: entry.To, Amount: entry.Amount, Memo: entry.Memo,
+		Kind: entry.ItemKind, Terms: entry.Terms, FirstHeight: entry.FirstHeight, FirstIndex: entry.FirstIndex,
 	}
 	if header.Rules().HasOutcomeKeys {
 		receipt.Key = entry.Key

@@ -1,23 +1,24 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
 
-	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
-// GetOutcome returns the status of a member's ID. Its receipt, if any, is
-// verified and has the steps for offline use. For a secondary ID, it shows the transfer that has used it.
+// GetOutcome returns the status of a member's ID. Its receipt, if any, is the latest one, is verified
+// and has the steps for offline use. For a secondary ID, it shows the payment that has used it.
+// A receipt with an open status proves that the payment was open, and not that it still is.
 func (c *Client) GetOutcome(ctx context.Context, member, id string) (*Lookup, error) {
 	lookups, err := c.LookupOutcomes(ctx, LookupRequest{Member: member, IDs: []string{id}})
 	if err != nil {
 		return nil, err
 	}
-	if receipt := lookups[0].Receipt; receipt != nil {
+	for _, receipt := range lookups[0].ListReceipts() {
 		if err := c.AttachEras(ctx, receipt); err != nil {
 			return nil, err
 		}
@@ -77,18 +78,34 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 	for _, proof := range verified {
 		proofs[proof.ProvenHeader().Height] = proof
 	}
-	for index, lookup := range response.Lookups {
-		receipt, id := lookup.Receipt, query.IDs[index]
-		if receipt == nil && lookup.ID == id && !apitypes.HasReceipt(lookup.Status) {
-			continue
-		}
-		if receipt == nil || lookup.ID != id || receipt.GetProvenID() != id || receipt.Member != query.Member || receipt.Status != lookup.Status || proofs[receipt.Height] == nil {
-			return fmt.Errorf("%w: the outcome of ID %q has no matching receipt and finality proof", ErrInvalidResponse, id)
-		}
-		receipt.Finality, receipt.Eras, receipt.Steps = proofs[receipt.Height], nil, nil
-		if err := receipt.CheckInclusion(c.config.Genesis, receipt.Finality.ProvenHeader()); err != nil {
+	for index := range response.Lookups {
+		if err := c.verifyLookup(&response.Lookups[index], query.Member, query.IDs[index], proofs); err != nil {
 			return markInvalid(err)
 		}
 	}
 	return c.verifyExpiredLookups(ctx, current, query, response.Lookups)
+}
+
+// verifyLookup checks that lookup answers for id of member. proofs are verified, and keyed by height.
+func (c *Client) verifyLookup(lookup *Lookup, member, id string, proofs map[uint64]*types.FinalityProof) error {
+	latest, idReceipt := lookup.Receipt, cmp.Or(lookup.SecondaryReceipt, lookup.Receipt)
+	if idReceipt == nil && lookup.ID == id && !lookup.Status.HasReceipt() {
+		return nil
+	}
+	if latest == nil || lookup.ID != id || idReceipt.GetProvenID() != id || latest.Status != lookup.Status {
+		return fmt.Errorf("the outcome of ID %q has no matching receipt and finality proof", id)
+	}
+	for _, receipt := range lookup.ListReceipts() {
+		if receipt.Member != member || proofs[receipt.Height] == nil {
+			return fmt.Errorf("the outcome of ID %q has no matching receipt and finality proof", id)
+		}
+		receipt.Finality, receipt.Eras, receipt.Steps = proofs[receipt.Height], nil, nil
+		if err := receipt.CheckInclusion(c.config.Genesis, receipt.Finality.ProvenHeader()); err != nil {
+			return err
+		}
+	}
+	if idReceipt != latest && (!idReceipt.Status.IsOpen() || latest.FirstHeight != idReceipt.Height || latest.ID != idReceipt.ID) {
+		return fmt.Errorf("the receipt for the secondary ID %q is not the final one of payment %q", id, idReceipt.ID)
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/types"
 )
@@ -52,10 +53,20 @@ func (c *Client) readBalance(ctx context.Context, account types.Account, height 
 		return nil, err
 	}
 	answer := balanceAnswer{AtBlock: claimed.AtBlock, selector: types.SelectAccount(account), balances: []string{claimed.Balance}}
+	if claimed.Reserved != "" {
+		answer.reserved = []string{claimed.Reserved}
+	}
 	if err := c.verifyBalances(ctx, &answer, height == nil); err != nil {
 		return nil, err
 	}
-	return &Balance{AtBlock: answer.AtBlock, Account: account, Balance: answer.balances[0], IsProven: answer.isProven}, nil
+	balance := &Balance{AtBlock: answer.AtBlock, Account: account, Balance: answer.balances[0], IsProven: answer.isProven}
+	if answer.reserved != nil {
+		balance.Reserved = answer.reserved[0]
+		if balance.Available, err = apitypes.ComputeAvailable(balance.Balance, balance.Reserved); err != nil {
+			return nil, markInvalid(err)
+		}
+	}
+	return balance, nil
 }
 
 // checkHeight accepts any height if expected is nil.
@@ -73,11 +84,11 @@ func (c *Client) GetMemberBalances(ctx context.Context, member string, height *u
 	if err != nil {
 		return nil, err
 	}
-	answer := balanceAnswer{AtBlock: claimed.AtBlock, selector: types.SelectMember(member), balances: claimed.Balances}
+	answer := balanceAnswer{AtBlock: claimed.AtBlock, selector: types.SelectMember(member), balances: claimed.Balances, reserved: claimed.Reserved}
 	if err := c.verifyBalances(ctx, &answer, height == nil); err != nil {
 		return nil, err
 	}
-	return &MemberBalances{AtBlock: answer.AtBlock, Balances: answer.balances, IsProven: answer.isProven}, nil
+	return &MemberBalances{AtBlock: answer.AtBlock, Balances: answer.balances, Reserved: answer.reserved, IsProven: answer.isProven}, nil
 }
 
 func (c *Client) readBalancePages(ctx context.Context, member string, height *uint64) (*MemberBalances, error) {
@@ -94,6 +105,9 @@ func (c *Client) readBalancePages(ctx context.Context, member string, height *ui
 			return nil, err
 		}
 		all.AtBlock, all.Balances, height = page.AtBlock, append(all.Balances, page.Balances...), &page.Height
+		if all.Reserved = append(all.Reserved, page.Reserved...); len(all.Reserved) != len(all.Balances) {
+			all.Reserved = nil // A later page was for an earlier height.
+		}
 		if page.NextCursor == "" {
 			return all, nil
 		}
@@ -234,6 +248,14 @@ type EntryQuery struct {
 	From time.Time
 	// ProvesAbsentDetails also detects removed details. It downloads a proof per block, and before protocol version 4 each transfer's batch.
 	ProvesAbsentDetails bool
+	// ProvesCompleteness applies to ListEvents. It downloads the proof of the member's balances, and the latest block.
+	ProvesCompleteness bool
+
+	includesNotices bool
+}
+
+func (q EntryQuery) encodeSelector() string {
+	return EntryQuery{Account: q.Account, Member: q.Member}.encode()
 }
 
 func (q EntryQuery) encode() string {

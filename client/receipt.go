@@ -42,7 +42,7 @@ func (p *outcomeProof) BuildReceipt(index uint32) *types.Receipt {
 	return receipt
 }
 
-// verifyResponse checks every final outcome in response. The leaves
+// verifyResponse checks every outcome with a receipt in response. The leaves
 // are computed from the sent transactions, so a proof for other content fails.
 func (c *Client) verifyResponse(ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse) error {
 	if len(response.Results) != len(sent) {
@@ -112,6 +112,11 @@ func (c *Client) collectLeaves(
 		if outcome.Key != nil {
 			item.Key = outcome.Key
 		}
+		if outcome.Terms != nil {
+			// The leaf covers only the fields of the item's kind.
+			item.Terms = item.Kind.DecodeTerms(item.Kind.AppendTerms(nil, *outcome.Terms))
+			outcome.Terms = new(item.Terms)
+		}
 		proofs[index] = outcomeProof{block: block, item: item, code: code, index: outcome.Index}
 		outcome.Proof, block.unproven = &proofs[index], append(block.unproven, &proofs[index])
 	}
@@ -124,11 +129,11 @@ func parseCode(o *Outcome) (code types.Outcome, isValid bool) {
 	switch {
 	case o.Error != nil:
 		return 0, o.Status == "" && (isOutcomeError(o.Error) || o.Error.Code == CodePruned)
-	case o.Status == types.StatusRejected:
-		code, err := types.ParseOutcome(o.Reason)
-		return code, err == nil && code.IsRejection()
+	case o.HasReceipt():
+		code, err := types.ParseStatus(o.Status, o.Reason)
+		return code, err == nil
 	default:
-		return types.OutcomeSettled, o.Reason == "" && (o.Status == types.StatusSettled || o.Status == types.StatusPending || o.Status == types.StatusExpired)
+		return 0, o.Reason == "" && (o.Status == types.StatusPending || o.Status == types.StatusExpired)
 	}
 }
 

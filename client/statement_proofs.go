@@ -33,7 +33,7 @@ func (s *statementCheck) proveOpening(ctx context.Context, c *Client, opening *S
 		return err
 	}
 	s.entryCount, s.isCounted, opening.IsProven = state.entryCount, state.isCounted, true
-	return s.prover.compareAmounts([]uint64{s.balance}, state.amounts, opening.OpeningHeight)
+	return s.prover.compareAmounts("balance", []uint64{s.balance}, state.amounts, opening.OpeningHeight)
 }
 
 // fetchFirstProof makes one request, at the start of the statement. A proof covers only
@@ -92,7 +92,7 @@ func (s *statementCheck) proveClosing(ctx context.Context, c *Client, closing *S
 	}
 	header, err := c.verifyLastBlockBefore(ctx, end, closing.ClosingHeight, closing.Height)
 	if err == nil {
-		closing.IsProven, err = s.prover.verifyState(ctx, header, accountState{[]uint64{s.balance}, s.entryCount, s.isCounted})
+		closing.IsProven, err = s.prover.verifyState(ctx, header, accountState{amounts: []uint64{s.balance}, entryCount: s.entryCount, isCounted: s.isCounted})
 	}
 	if err == nil && s.prover.isNodeHalted && closing.ClosingHeight == closing.Height {
 		return c.handleDispute(0)

@@ -13,22 +13,27 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
-const maxEventLineBytes = 64 << 10
+// maxEventLineBytes covers the largest multiproof of apitypes.FinalOutcomes.
+const maxEventLineBytes = 256 << 10
 
 // disputedField marks an event of any type. It cannot occur inside a string, whose quotes are escaped.
 var disputedField = []byte(`"disputed":true`)
 
 var errStreamComplete = errors.New("stream is complete")
 
-// eventHandlers maps event names to the consumers of their data.
-type eventHandlers map[string]func(data []byte) error
+// eventHandler consumes the data of an event that the node of current has sent.
+type eventHandler func(current *attempt, data []byte) error
+
+// eventHandlers is keyed by the events' names.
+type eventHandlers map[string]eventHandler
 
 // decodeEvent adapts handle, whose errors end the stream.
-func decodeEvent[T any](handle func(*T) error) func([]byte) error {
-	return func(data []byte) error {
+func decodeEvent[T any](handle func(*T) error) eventHandler {
+	return func(_ *attempt, data []byte) error {
 		value := new(T)
 		if err := json.Unmarshal(data, value); err != nil {
 			return markInvalid(err)
@@ -45,15 +50,19 @@ func decodeEvent[T any](handle func(*T) error) func([]byte) error {
 // it first checks each entry against query and against its proof.
 // For an account or a member, it also compares the sum and the count of the entries with the state root every 64 blocks.
 func (c *Client) WatchEntries(ctx context.Context, query EntryQuery, handle func(*Entry) error) error {
-	path := "/v1/stream/entries?" + EntryQuery{Account: query.Account, Member: query.Member}.encode()
-	if c.auditsWatch(query) {
+	return c.watchStream(ctx, "/v1/stream/entries?", query, handle)
+}
+
+// watchStream is WatchEntries for the stream at path, which may also have notices.
+func (c *Client) watchStream(ctx context.Context, path string, query EntryQuery, handle func(*Entry) error) error {
+	if path += query.encodeSelector(); c.auditsWatch(query) {
 		query.Cursor, handle = rewindCursor(query.Cursor, handle)
 	}
-	return c.followVerified(ctx, query, handle, func(ctx context.Context, handle func(*Entry) error) error {
+	return c.followVerified(ctx, newEntryScope(query), handle, func(ctx context.Context, handle func(*Entry) error) error {
 		if c.auditsWatch(query) {
 			return c.followAudited(ctx, path, query, handle)
 		}
-		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle)})
+		return c.followStream(ctx, path, query.Cursor, eventHandlers{EventEntry: decodeEvent(handle), apitypes.EventNotice: decodeEvent(handle)})
 	})
 }
 
@@ -77,6 +86,7 @@ type StatementQuery struct {
 
 // ReadStatement streams a statement in constant memory, across failovers. It
 // calls handleOpening once, then handleEntry for each entry, which it checks as WatchEntries does.
+// Among the entries of a block that have IsGrouped, the credits come first, so that no balance is negative.
 // It fails if the statement contradicts query or the state root, or if its balances and entries do not reconcile.
 // If both balances are proven, no entry is missing, except some whose sum is zero if the statement opens before protocol version 4.
 func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handleOpening func(*StatementOpening) error, handleEntry func(*Entry) error) (*StatementClosing, error) {
@@ -105,8 +115,9 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery, handle
 	})
 	checkClosingAge := func(closing *StatementClosing) error { return check.checkClosingAge(ctx, closing) }
 	handleEntry = prependCheck(check.checkEntry, handleEntry)
-	entryQuery := EntryQuery{Account: query.Account, Member: query.Member, ProvesAbsentDetails: query.ProvesAbsentDetails}
-	err := c.followVerified(ctx, entryQuery, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
+	scope := newEntryScope(EntryQuery{Account: query.Account, Member: query.Member, ProvesAbsentDetails: query.ProvesAbsentDetails})
+	scope.defersGroupedDebits = true
+	err := c.followVerified(ctx, scope, handleEntry, func(ctx context.Context, handleEntry func(*Entry) error) (err error) {
 		closing, err = c.followStatement(ctx, path+"/statement?"+values.Encode(), verifyOpening, handleEntry, checkClosingAge)
 		return err
 	})
@@ -157,7 +168,7 @@ func (c *Client) followStatement(
 			}
 			return handleEntry(entry)
 		}),
-		EventClosing: func(data []byte) error {
+		EventClosing: func(_ *attempt, data []byte) error {
 			closing = new(StatementClosing)
 			if err := json.Unmarshal(data, closing); err != nil {
 				return markInvalid(err)
@@ -176,7 +187,7 @@ func (c *Client) followStatement(
 
 // followStream reads the events at path, and reconnects from the last handled one, or from the start after an opening.
 func (c *Client) followStream(ctx context.Context, path, cursor string, handlers eventHandlers) error {
-	handlers[EventProblem] = func(data []byte) error {
+	handlers[EventProblem] = func(_ *attempt, data []byte) error {
 		problem := new(Problem)
 		if err := json.Unmarshal(data, problem); err != nil {
 			return markInvalid(err)
@@ -193,7 +204,7 @@ func (c *Client) followStream(ctx context.Context, path, cursor string, handlers
 					}
 				}
 				if handle := handlers[name]; handle != nil {
-					if err := handle(data); err != nil {
+					if err := handle(current, data); err != nil {
 						return err
 					}
 				}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -85,6 +87,7 @@ func (c *Client) followAudited(ctx context.Context, path string, query EntryQuer
 			}
 			return handle(entry)
 		}),
+		apitypes.EventNotice: decodeEvent(handle),
 	})
 	cancel()
 	if auditErr := audit.running.Wait(); auditErr != nil {
@@ -126,6 +129,9 @@ func (a *watchAudit) recordEntry(ctx context.Context, entry *Entry) error {
 		if err := a.startAudit(ctx, entry.Height-1); err != nil {
 			return err
 		}
+	}
+	if entry.Kind == types.EntryNotice {
+		return fmt.Errorf("%w: notice %.48q is sent as an entry", ErrInvalidResponse, entry.Cursor)
 	}
 	amount, err := types.ParseAmount(entry.Amount, genesis.Decimals)
 	a.prover.applyEntry(&a.changes, entry.From, entry.To, amount)

@@ -58,3 +58,6 @@ func (s AccountSelector) ApplyMovement(balance uint64, from, to Account, amount 
 	}
 	return balance
 }
+
+// IsDebited reports whether a movement between two accounts lowers the sum of the balances of s.
+func (s AccountSelector) IsDebited(from, to Account) bool { return s.Matches(from) && !s.Matches(to) }

@@ -11,7 +11,9 @@ import (
 
 // BlockExcerpt has parts of a block that its header proves without the rest.
 type BlockExcerpt struct {
-	Results *Results
+	// Results and LaterHash are those of Results.SplitLater.
+	Results   *Results
+	LaterHash Hash
 	// BatchHashes has the SHA-256 of each batch of the block, unless Batches is empty.
 	BatchHashes []Hash
 	Batches     [][]byte
@@ -25,11 +27,14 @@ func (e *BlockExcerpt) Code(c *codec.Coder) {
 	codec.Slice(c, &e.BatchHashes, MaxBatchesPerBlock)
 	codec.SliceFunc(c, &e.Batches, MaxBatchesPerBlock, func(batch *[]byte) { c.Bytes(batch, MaxBatchBytes) })
 	c.Bytes(&e.DetailsProof, MaxBatchBytes)
+	if c.HasInput() || e.LaterHash != (Hash{}) {
+		e.LaterHash.Code(c)
+	}
 }
 
 // CheckParts reports whether the results and the batches belong to the block with header.
 func (e *BlockExcerpt) CheckParts(header *Header) error {
-	if e.Results == nil || e.Results.Hash() != header.ResultsHash {
+	if e.Results == nil || len(e.Results.Later) > 0 || e.Results.hashWithLater(e.LaterHash) != header.ResultsHash {
 		return fmt.Errorf("the results of block %d do not match its header", header.Height)
 	}
 	var transactionsHash Hash

@@ -57,6 +57,8 @@ const (
 	EntryPayout   EntryKind = "payout"
 	EntryReward   EntryKind = "reward"
 	EntryPenalty  EntryKind = "penalty"
+	// EntryNotice moves no money. Only lists of events have it.
+	EntryNotice EntryKind = "notice"
 )
 
 // Entry is one double-entry movement of money.
@@ -75,7 +77,7 @@ type Entry struct {
 	Details Ciphertext
 	// Key signed the transfer or operation. It is zero if ID is empty.
 	Key PublicKey
-	// Validator is set for every kind except EntryTransfer.
+	// Validator is set for every kind except EntryTransfer and EntryNotice.
 	Validator NodeID
 	// EvidenceIndex is a penalty's index in the block's Votes.Evidence.
 	EvidenceIndex uint32
@@ -84,6 +86,10 @@ type Entry struct {
 	FirstIndex  uint32
 	// IsGrouped is that of the LaterOutcome.
 	IsGrouped bool
+	// ItemKind and Terms are those of Receipt. Outcome is OutcomeSettled, except in a notice about a payment.
+	ItemKind ItemKind
+	Outcome  Outcome
+	Terms    Terms
 }
 
 // GetEntryIndex returns the entry index that belongs to the item or later outcome whose leaf has itemIndex.
@@ -108,22 +114,25 @@ func (r *Results) BuildItemEntry(height uint64, item *BlockItem) (Entry, bool) {
 	if item.Outcome != OutcomeSettled {
 		return Entry{}, false
 	}
-	index := r.GetEntryIndex(item.Index)
 	if item.Kind.IsPayment() {
-		t := item.Transfer()
-		return Entry{
-			Height: height, Index: index, Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount,
-			ID: t.ID, Memo: t.Memo, Details: t.Details, Key: *item.Key,
-		}, true
+		return r.buildTransferEntry(height, item), true
 	}
 	for _, deposit := range r.Deposits {
 		if int(deposit.Reference) == item.Index {
-			entry := deposit.buildEntry(EntryDeposit, height, index)
+			entry := deposit.buildEntry(EntryDeposit, height, r.GetEntryIndex(item.Index))
 			entry.ID, entry.Key = string(item.ID), *item.Key
 			return entry, true
 		}
 	}
 	return Entry{}, false
+}
+
+func (r *Results) buildTransferEntry(height uint64, item *BlockItem) Entry {
+	t := item.Transfer()
+	return Entry{
+		Height: height, Index: r.GetEntryIndex(item.Index), Kind: EntryTransfer, From: t.From, To: t.To, Amount: t.Amount,
+		ID: t.ID, Memo: t.Memo, Details: t.Details, Key: *item.Key, ItemKind: t.Kind, Terms: t.Terms,
+	}
 }
 
 // ListProtocolEntries returns the entries that belong to no leaf: the penalties,
@@ -146,26 +155,8 @@ func (r *Results) ListProtocolEntries(height uint64, itemCount int) []Entry {
 // order in which they were applied. Those of later outcomes lack the fields that only their items have.
 func (b *Block) Entries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		height, penaltyCount := b.Header.Height, len(b.Results.Penalties)
-		protocolEntries := b.Results.ListProtocolEntries(height, len(b.Results.Outcomes))
-		for _, entry := range protocolEntries[:penaltyCount] {
-			if !yield(entry) {
-				return
-			}
-		}
-		for item := range b.Items() {
-			if entry, hasEntry := b.Results.BuildItemEntry(height, &item); hasEntry && !yield(entry) {
-				return
-			}
-		}
-		for position := range b.Results.Later {
-			entry, hasEntry := b.Results.BuildLaterEntry(height, len(b.Results.Outcomes)+position, &b.Results.Later[position], nil)
-			if hasEntry && !yield(entry) {
-				return
-			}
-		}
-		for _, entry := range protocolEntries[penaltyCount:] {
-			if !yield(entry) {
+		for event := range b.Events() {
+			if event.Kind != EntryNotice && !yield(event) {
 				return
 			}
 		}

@@ -91,15 +91,19 @@ func (d IDDigest) DeriveLaterDigest() IDDigest { return NewIDDigest("", d[:]) }
 // CountLeaves returns the header's OutcomeCount.
 func (r *Results) CountLeaves() int { return len(r.Outcomes) + len(r.Later) }
 
-// BuildLaterEntry returns the entry of later, whose leaf has leafIndex in the block at height. It returns false if the
-// payment has not settled. first is the payment's item, or nil, which leaves ID, Memo, Details and Key empty.
+// BuildLaterEntry returns the entry of later, whose leaf has leafIndex in the block at height. It returns a notice and
+// false if the payment has not settled. first is the payment's item, or nil, which leaves ID, Memo, Details and Key empty.
 func (r *Results) BuildLaterEntry(height uint64, leafIndex int, later *LaterOutcome, first *RawItem) (Entry, bool) {
 	entry := Entry{
 		Height: height, Index: r.GetEntryIndex(leafIndex), Kind: EntryTransfer, From: later.From, To: later.To, Amount: later.Amount,
 		FirstHeight: later.FirstHeight, FirstIndex: later.FirstIndex, IsGrouped: later.IsGrouped,
+		ItemKind: later.Kind, Outcome: later.Outcome, Terms: Terms{ReasonCode: later.ReasonCode},
+	}
+	if later.Outcome != OutcomeSettled {
+		entry.Kind = EntryNotice
 	}
 	if first != nil {
-		entry.ID, entry.Memo, entry.Details, entry.Key = string(first.ID), string(first.Memo()), Ciphertext(first.Details()), *first.Key
+		entry.CopyItemFields(new(r.buildTransferEntry(height, &BlockItem{RawItem: *first})))
 	}
 	return entry, later.Outcome == OutcomeSettled
 }
@@ -107,7 +111,31 @@ func (r *Results) BuildLaterEntry(height uint64, leafIndex int, later *LaterOutc
 // NewLaterReceipt returns the receipt, without Finality and Steps, of later, whose leaf has leafIndex and path in
 // header's outcome tree. first is the payment's item.
 func NewLaterReceipt(genesis *Genesis, header *Header, leafIndex int, later *LaterOutcome, first *RawItem, path [][32]byte) *Receipt {
-	receipt := NewReceipt(genesis, header, &BlockItem{RawItem: *first, Index: leafIndex, Outcome: later.Outcome}, path)
+	return NewReceipt(genesis, header, &BlockItem{RawItem: *first}, nil).BuildLaterReceipt(genesis, header, leafIndex, later, path)
+}
+
+// BuildLaterReceipt is NewLaterReceipt for the open payment of which r, or its secondary ID, is the receipt.
+func (r *Receipt) BuildLaterReceipt(genesis *Genesis, header *Header, leafIndex int, later *LaterOutcome, path [][32]byte) *Receipt {
+	receipt := *r
+	receipt.SecondaryID, receipt.Finality, receipt.Eras, receipt.Steps = "", nil, nil, nil
+	receipt.setOutcome(genesis, header, leafIndex, later.Outcome, path)
 	receipt.FirstHeight, receipt.FirstIndex, receipt.ReasonCode = later.FirstHeight, later.FirstIndex, later.ReasonCode
-	return receipt
+	return &receipt
+}
+
+// HashFirstLeaf returns the OpenPayment.FirstLeaf of the hold or queued payment that r shows.
+func (r *Receipt) HashFirstLeaf(decimals uint8) (Hash, error) {
+	primary := *r
+	primary.SecondaryID = ""
+	item, err := primary.buildItem(decimals)
+	return item.hashLeaf(true, r.Kind.GetOpenOutcome()), err
+}
+
+// GetIndexDigest returns the digest under which history indexes the outcome that r proves.
+func (r *Receipt) GetIndexDigest() IDDigest {
+	digest := NewIDDigest(r.Member, r.GetProvenID())
+	if r.FirstHeight != 0 {
+		return digest.DeriveLaterDigest()
+	}
+	return digest
 }

@@ -106,14 +106,8 @@ func BuildOutcomeTree(block *Block) *merkle.Tree {
 // NewReceipt returns the receipt, without Finality and Steps, of an item that is the first
 // use of its ID. path is the Merkle path of item.Index in header's outcome tree.
 func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]byte) *Receipt {
-	receipt := &Receipt{
-		Type: ReceiptType, Status: item.Outcome.Status(), Reason: item.Outcome.Reason(),
-		Height: header.Height, BlockTime: genesis.SlotEnd(header.Slot), Index: uint32(item.Index), Path: make([]Hash, len(path)),
-	}
-	for level, sibling := range path {
-		receipt.Path[level] = sibling
-	}
-	if header.Rules().HasOutcomeKeys {
+	receipt := &Receipt{Type: ReceiptType}
+	if receipt.setOutcome(genesis, header, item.Index, item.Outcome, path); header.Rules().HasOutcomeKeys {
 		receipt.Key = *item.Key
 	}
 	if item.Kind == ItemOperation {
@@ -128,6 +122,20 @@ func NewReceipt(genesis *Genesis, header *Header, item *BlockItem, path [][32]by
 	receipt.Amount, receipt.Memo = FormatAmount(transfer.Amount, genesis.Decimals), transfer.Memo
 	receipt.Kind, receipt.Terms = transfer.Kind, transfer.Terms
 	return receipt
+}
+
+func (r *Receipt) setOutcome(genesis *Genesis, header *Header, leafIndex int, outcome Outcome, path [][32]byte) {
+	r.Status, r.Reason, r.Height, r.BlockTime = outcome.Status(), outcome.Reason(), header.Height, genesis.SlotEnd(header.Slot)
+	r.Index, r.Path = uint32(leafIndex), make([]Hash, len(path))
+	for level, sibling := range path {
+		r.Path[level] = sibling
+	}
+}
+
+// IsPaid reports whether r, if it is valid, proves that Amount has moved. A reserved amount has not, and
+// an operation, a resolution or a message is settled without a payment.
+func (r *Receipt) IsPaid() bool {
+	return r.Status == StatusSettled && r.Operation == nil && cmp.Or(r.Kind, ItemTransfer).IsPayment()
 }
 
 // CheckInclusion checks every field except Finality, Eras and Steps against header. The

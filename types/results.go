@@ -304,4 +304,31 @@ func convertBytes[To, From ~byte](input []From) []To {
 }
 
 // Hash returns the header's ResultsHash.
-func (r *Results) Hash() Hash { return HashInDomain("results", r) }
+func (r *Results) Hash() Hash {
+	rest, laterHash := r.SplitLater()
+	return rest.hashWithLater(laterHash)
+}
+
+// laterList is the encoding of Results.Later.
+type laterList []LaterOutcome
+
+func (l *laterList) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]LaterOutcome)(l), MaxLaterOutcomesPerBlock)
+}
+
+// SplitLater returns r without its later outcomes, and their hash, which is zero if there are none.
+func (r *Results) SplitLater() (rest Results, laterHash Hash) {
+	if rest = *r; len(r.Later) > 0 {
+		rest.Later, laterHash = nil, HashInDomain("later-outcomes", (*laterList)(&r.Later))
+	}
+	return rest, laterHash
+}
+
+// hashWithLater is Hash for the results of SplitLater. An excerpt can thus omit the later outcomes.
+func (r *Results) hashWithLater(laterHash Hash) Hash {
+	hash := HashInDomain("results", r)
+	if laterHash == (Hash{}) {
+		return hash
+	}
+	return HashInDomain("results-with-later", &hash, &laterHash)
+}

@@ -31,7 +31,7 @@ const (
 )
 
 // plainStatuses are those of the outcomes that need no further text.
-var plainStatuses = []types.Status{types.StatusSettled, types.StatusPending}
+var plainStatuses = []types.Status{types.StatusSettled, types.StatusPending, types.StatusReserved, types.StatusQueued}
 
 // isUnescaped has the bytes that stand for themselves in a JSON string, apart from those above ASCII.
 var isUnescaped = func() (table [256]bool) {
@@ -122,7 +122,7 @@ func appendResult(output []byte, result *apitypes.Result) (_ []byte, err error) 
 }
 
 func isPlain(outcome *apitypes.Outcome) bool {
-	return outcome.Reason == "" && outcome.Key == nil && outcome.Error == nil &&
+	return outcome.Reason == "" && outcome.Key == nil && outcome.Terms == nil && outcome.Error == nil &&
 		slices.Contains(plainStatuses, outcome.Status) && countUnescaped(outcome.ID) == len(outcome.ID)
 }
 

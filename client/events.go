@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"marlowe.example/marrow/types"
+)
+
+// Event is an entry or a notice. A notice has the kind types.EntryNotice, and moves no money:
+//
+//	reserved, queued                the payment ID has opened
+//	rejected, canceled, timed_out   it has ended without settling
+//	settled                         a recall, or its refusal, for the payment whose ID is in Memo
+//
+// An open payment that settles is an entry of the kind types.EntryTransfer with a FirstHeight.
+type Event = Entry
+
+// EventQuery selects events. Its Cursor may also be an Event.CountedCursor.
+type EventQuery = EntryQuery
+
+// WatchEvents is WatchEntries with the notices, in one order. For a member, it compares the number of events with the
+// state root once it has caught up, and then every 64 blocks. It fails with ErrInvalidResponse if one is missing.
+// To have that check cover the time between two calls, resume from Event.GetResumeCursor.
+func (c *Client) WatchEvents(ctx context.Context, query EventQuery, handle func(*Event) error) error {
+	const path = "/v1/stream/events?"
+	query.includesNotices = true
+	counter, err := c.newEventCounter(&query)
+	if err != nil {
+		return err
+	} else if counter == nil {
+		return c.watchStream(ctx, path, query, handle)
+	}
+	if !counter.isCounted {
+		query.Cursor, handle = rewindCursor(query.Cursor, handle)
+	}
+	return c.followVerified(ctx, newEntryScope(query), handle, func(ctx context.Context, handle func(*Event) error) error {
+		return counter.followCounted(ctx, path+query.encodeSelector(), query.Cursor, handle)
+	})
+}
+
+// ListEvents is ListEntries with the notices. Each of a member's events has a CountedCursor if query has one or no cursor.
+// The last page is then checked for missing events if query.ProvesCompleteness is set.
+func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, error) {
+	query.includesNotices = true
+	counter, err := c.newEventCounter(&query)
+	if err != nil {
+		return nil, err
+	}
+	if query.ProvesCompleteness && (counter == nil || !counter.isCounted) {
+		return nil, fmt.Errorf("completeness needs a genesis, a member and a counted cursor, but the cursor is %.64q", query.Cursor)
+	}
+	list, err := c.readEntryList(ctx, "/v1/events?"+query.encode(), newEntryScope(query))
+	if err != nil || counter == nil {
+		return list, err
+	}
+	for index := range list.Entries {
+		counter.countEvent(&list.Entries[index])
+	}
+	if list.NextCursor != "" && len(list.Entries) > 0 {
+		list.NextCursor = list.Entries[len(list.Entries)-1].GetResumeCursor()
+	} else if query.ProvesCompleteness {
+		err = counter.proveLastPage(ctx, list.Height)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+// convertEventStatus returns the outcome of an event with status. No event has the result for an unknown status.
+func convertEventStatus(status types.Status) types.Outcome {
+	switch status {
+	case "", types.StatusSettled:
+		return types.OutcomeSettled
+	case types.StatusRejected:
+		return types.OutcomeRejectedByPayee
+	}
+	outcome, err := types.ParseStatus(status, "")
+	if err != nil {
+		return types.OutcomeDuplicate
+	}
+	return outcome
+}
+
+// isWellFormed reports whether the kind of event agrees with the fields that its leaf covers.
+func isWellFormed(event *Event) bool {
+	isLater, outcome, kind := event.FirstHeight != 0, convertEventStatus(event.Status), event.ItemKind
+	switch {
+	case kind == 0:
+		return event.Kind != types.EntryNotice && event.Status == "" && event.Terms == types.Terms{} &&
+			!isLater && event.FirstIndex == 0 && !event.IsGrouped
+	case event.Status == "" || event.Validator != nil || event.EvidenceIndex != nil:
+		return false
+	case kind.MovesMoney(outcome):
+		return event.Kind == types.EntryTransfer && (!event.IsGrouped || (isLater && kind == types.ItemQueued))
+	}
+	return event.Kind == types.EntryNotice && !event.IsGrouped && (isLater || kind.HasNotice(outcome))
+}
