@@ -32,7 +32,7 @@ func TestBalancesAtOneHeight(t *testing.T) {
 	finalizeTransfers(network, apitest.NewTransfer("a", 150))
 	finalizeTransfers(network, apitest.NewTransfer("b", 25))
 	balance := testnet.Must(node.Client.GetBalance(t.Context(), testnet.NewAccount(1, 0)))
-	apitest.AssertEqual(t, "balance", *balance, client.Balance{AtBlock: client.AtBlock{Height: 2, BlockTime: network.Now()}, Account: testnet.NewAccount(1, 0), Balance: "1000001.75", IsProven: true})
+	apitest.AssertEqual(t, "balance", *balance, client.Balance{AtBlock: client.AtBlock{Height: 2, BlockTime: network.Now()}, Account: testnet.NewAccount(1, 0), Balance: "1000001.75", Reserved: "0.00", Available: "1000001.75", IsProven: true})
 
 	// Three accounts, repeated, need two requests.
 	const repeatCount = client.MaxAccountsPerRequest/3 + 1
