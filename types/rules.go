@@ -89,6 +89,12 @@ type Rules struct {
 	HasItemKinds bool
 	// HasOpenPayments is set if a transaction can have items of the extended kinds.
 	HasOpenPayments bool
+	// MaxMemberOpenPayments bounds the holds and queued payments that one member has as the payer.
+	MaxMemberOpenPayments int
+	// Items of the extended kinds cost more than transfers. The limit per member leaves capacity for the other members.
+	MaxExtendedItemsPerBlock, MaxMemberExtendedItemsPerBlock int
+	// These bound a block's work on open payments. With MaxExtendedItemsPerBlock, they sum to at most MaxLaterOutcomesPerBlock.
+	MaxTimeoutsPerBlock, MaxReleasesPerBlock, MaxGridlockPayments int
 	// HasSectionParts is set if the state root commits to the deltas and the page hashes by ranges of pages, so that
 	// the proof of a balance stays small. The deltas then have an entry count for each balance, and snapshots pack pages.
 	HasSectionParts bool
@@ -282,6 +288,13 @@ func buildProtocolRules() []Rules {
 	version5.MaxBlockBytes = MaxBlockBytesLimit
 	version5.HasGrowingWindows = true
 	version5.HasItemKinds = true
+	version5.HasOpenPayments = true
+	version5.MaxMemberOpenPayments = 1 << 16
+	version5.MaxExtendedItemsPerBlock = 1 << 17
+	version5.MaxMemberExtendedItemsPerBlock = 1 << 16
+	version5.MaxTimeoutsPerBlock = 1 << 15
+	version5.MaxReleasesPerBlock = 1 << 14
+	version5.MaxGridlockPayments = 1 << 13
 	version5.HasSectionParts = true
 	version5.MinClientVersion = 5
 	version5.ChecksForgottenIDs = false

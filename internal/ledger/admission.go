@@ -10,17 +10,18 @@ import (
 
 // Reasons for which a transaction cannot be in a block.
 var (
-	ErrUnknownMember    = errors.New("unknown member")
-	ErrUnauthorizedKey  = errors.New("unauthorized key")
-	ErrUnsupported      = errors.New("the protocol version does not allow the transaction")
-	ErrWrongFormat      = errors.New("wrong transaction format")
-	ErrTooLarge         = errors.New("transaction exceeds the limits of a block")
-	ErrExpired          = errors.New("transaction has expired")
-	ErrExpiryTooFar     = errors.New("transaction expiry is too far ahead")
-	ErrBlockFull        = errors.New("block exceeds its limit of bytes, signatures, items or batches")
-	ErrOperationLimit   = errors.New("block exceeds its limit of operations, in total or for one member")
-	ErrNoStake          = errors.New("no validator has a deposit, so a block can have no transfers")
-	ErrInvalidSignature = errors.New("block has an invalid transaction signature")
+	ErrUnknownMember     = errors.New("unknown member")
+	ErrUnauthorizedKey   = errors.New("unauthorized key")
+	ErrUnsupported       = errors.New("the protocol version does not allow the transaction")
+	ErrWrongFormat       = errors.New("wrong transaction format")
+	ErrTooLarge          = errors.New("transaction exceeds the limits of a block")
+	ErrExpired           = errors.New("transaction has expired")
+	ErrExpiryTooFar      = errors.New("transaction expiry is too far ahead")
+	ErrBlockFull         = errors.New("block exceeds its limit of bytes, signatures, items or batches")
+	ErrOperationLimit    = errors.New("block exceeds its limit of operations, in total or for one member")
+	ErrExtendedItemLimit = errors.New("block exceeds its limit of holds, queued payments, resolutions and messages, in total or for one member")
+	ErrNoStake           = errors.New("no validator has a deposit, so a block can have no transfers")
+	ErrInvalidSignature  = errors.New("block has an invalid transaction signature")
 )
 
 // ErrUnknownAccount reports an account that does not exist.
@@ -142,6 +143,8 @@ type blockUsage struct {
 	sizeBytes, signatureCount, batchCount int
 	// operations and registrations hold the signing member's name for each.
 	operations, registrations []string
+	extendedCount             int
+	extendedCountsByMember    map[string]int
 }
 
 // checkAdmission reports why raw cannot be the block's next transaction.
@@ -163,6 +166,10 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 		usage.signatureCount == int(parameters.MaxBlockSignatures),
 		len(e.results.Outcomes)+raw.ItemCount > int(parameters.MaxBlockTransfers):
 		return ErrBlockFull
+	case raw.ExtendedCount > 0 && (usage.extendedCount+raw.ExtendedCount > rules.MaxExtendedItemsPerBlock ||
+		usage.extendedCountsByMember[member.Name]+raw.ExtendedCount > rules.MaxMemberExtendedItemsPerBlock):
+		// Unlike ErrBlockFull, this does not stop the transactions after raw.
+		return ErrExtendedItemLimit
 	case isExempt && e.state.registry.exceedsRegistrationRate(decodeOperation(raw)):
 		return ErrOperationLimit
 	case isExempt:
@@ -176,6 +183,12 @@ func (e *Execution) checkAdmission(raw *types.RawTransaction, member *Member) er
 func (u *blockUsage) addTransaction(raw *types.RawTransaction, member *Member) {
 	u.sizeBytes += len(raw.Bytes)
 	u.signatureCount++
+	if raw.ExtendedCount > 0 {
+		if u.extendedCount += raw.ExtendedCount; u.extendedCountsByMember == nil {
+			u.extendedCountsByMember = map[string]int{}
+		}
+		u.extendedCountsByMember[member.Name] += raw.ExtendedCount
+	}
 	if CountsAsOperation(raw) && !IsIncarnationRegistration(raw) {
 		u.operations = append(u.operations, member.Name)
 	}

@@ -14,7 +14,7 @@ func (l *Ledger) GetBalanceProof(selectors ...types.AccountSelector) *stateproof
 	}
 	pages.UndoDeltas(laterDeltas)
 	proof := &stateproof.BalanceProof{
-		Height: parent.height + 1, Manifest: codec.Encode(parent), Registry: parent.registrySection.data, Pages: pages.Data,
+		Height: parent.height + 1, Manifest: codec.Encode(parent), Registry: parent.registrySection.data, Pages: pages.CompactData(),
 	}
 	for stripe := range uint32(stripeCount) {
 		proof.Deltas[stripe] = parent.deltas[stripe].buildExcerpt(pages.Indexes)
@@ -34,7 +34,8 @@ func (l *Ledger) copyPages(selectors []types.AccountSelector) (parent *state, pa
 	}
 	selections := make([]stateproof.Selection, len(selectors))
 	for index, selector := range selectors {
-		selections[index] = stateproof.SelectValues(selector, parent.registry.FindMember(selector.Member).getAccountLayout())
+		memberIndex, _ := parent.registry.findNamedIndex([]byte(selector.Member))
+		selections[index] = stateproof.SelectValues(selector, parent.registry.FindMember(selector.Member).getAccountLayout(), memberIndex)
 	}
 	pages.Indexes = stateproof.ListPageIndexes(selections...)
 	pages.Data = make([]byte, 0, len(pages.Indexes)*stateproof.PageBytes)

@@ -15,12 +15,11 @@ import (
 const (
 	balancesPerPage = stateproof.ValuesPerPage
 	stripeCount     = stateproof.StripeCount
-	firstCountPage  = stateproof.FirstCountPage
 	// pagesPerChunk keeps the list of chunks in the processor's cache, and the state of a small network small.
 	pagesPerChunk = 16
 )
 
-// page holds big-endian balances or entry counts, so that it is hashed as it is.
+// page holds big-endian values, so that it is hashed as it is.
 type page [8 * balancesPerPage]byte
 
 // chunk is the unit of allocation.
@@ -84,6 +83,9 @@ func (a *pageArray) isAllocated(offset uint32) bool {
 
 // editPage returns a page that the caller may change.
 func (a *pageArray) editPage(offset uint32) *page {
+	if offset >= a.countPages() {
+		a.growPages((offset + 1) * balancesPerPage)
+	}
 	edited := &a.chunks[offset/pagesPerChunk]
 	if *edited == &zeroChunk {
 		*edited = new(chunk)
@@ -98,29 +100,30 @@ type flushRecord struct {
 	next   *flushRecord
 }
 
-// balanceTable has the committed balances. Its indexes from stateproof.FirstCountIndex on are those of entry counts.
+// balanceTable has the committed balances, and the other values of the state's arrays.
 type balanceTable struct {
-	// arrays are the balances and the entry counts.
-	arrays    [2]pageArray
+	arrays    [stateproof.ArrayCount]pageArray
 	lastFlush *flushRecord
 }
 
 func newBalanceTable() *balanceTable {
-	return &balanceTable{arrays: [2]pageArray{{}, {firstPage: firstCountPage}}, lastFlush: new(flushRecord)}
+	t := &balanceTable{lastFlush: new(flushRecord)}
+	for array, firstPage := range stateproof.FirstPages {
+		t.arrays[array].firstPage = firstPage
+	}
+	return t
 }
 
-// grow allocates capacity for the indexes below balanceCount, and for their entry counts.
+// grow allocates capacity for the indexes below balanceCount, and for their entry counts. The other arrays grow on demand.
 func (t *balanceTable) grow(balanceCount uint32) {
-	t.arrays[0].growPages(balanceCount)
-	t.arrays[1].growPages(stateproof.MeasureCountArray(balanceCount))
+	t.arrays[stateproof.BalanceArray].growPages(balanceCount)
+	t.arrays[stateproof.CountArray].growPages(stateproof.MeasureArray(stateproof.CountArray, balanceCount))
 }
 
 // locatePage returns the array of a page, and the page's offset in it.
 func (t *balanceTable) locatePage(pageIndex uint32) (array *pageArray, offset uint32) {
-	if pageIndex >= firstCountPage {
-		return &t.arrays[1], pageIndex - firstCountPage
-	}
-	return &t.arrays[0], pageIndex
+	number, offset := stateproof.LocatePage(pageIndex)
+	return &t.arrays[number], offset
 }
 
 func (t *balanceTable) getPage(pageIndex uint32) *page {
@@ -151,7 +154,7 @@ func (t *balanceTable) applyBlock(rules *types.Rules, deltas deltaList) {
 		t.applyDeltas(deltas, 1)
 		return
 	}
-	// The entry counts follow the balances, and are in another array.
+	// The entry counts follow all other values, and are in another array.
 	countsOffset := deltaBytes * sort.Search(deltas.countRecords(), func(position int) bool {
 		index, _ := deltas.getRecord(position)
 		return index >= stateproof.FirstCountIndex
@@ -182,10 +185,21 @@ func (t *balanceTable) applyDeltas(deltas deltaList, sign int64) {
 	}
 }
 
-// listArrays returns the arrays that the snapshot of a state with rules has, in order.
+// hasIndex reports whether a state with balanceCount balances has a value at index.
+func hasIndex(index, balanceCount uint32) bool {
+	array, offset := stateproof.LocatePage(index / balancesPerPage)
+	return offset*balancesPerPage+index%balancesPerPage < stateproof.MeasureArray(array, balanceCount)
+}
+
+// listSparseArrays returns the arrays of which a snapshot has only the pages that are not zero.
+func (t *balanceTable) listSparseArrays() []*pageArray {
+	return []*pageArray{&t.arrays[stateproof.RecordArray], &t.arrays[stateproof.ReservedArray]}
+}
+
+// listArrays returns the arrays that the snapshot of a state with rules has whole, in order.
 func (t *balanceTable) listArrays(rules *types.Rules) []*pageArray {
 	if rules.CountsEntries {
-		return []*pageArray{&t.arrays[0], &t.arrays[1]}
+		return []*pageArray{&t.arrays[stateproof.BalanceArray], &t.arrays[stateproof.CountArray]}
 	}
-	return []*pageArray{&t.arrays[0]}
+	return []*pageArray{&t.arrays[stateproof.BalanceArray]}
 }

@@ -91,7 +91,7 @@ func (e *Execution) checkDeposit(member *Member, bonded uint64, operation *types
 		return types.OutcomeUnknownAccount
 	case exceedsBound(bonded, amount, bounds.MaxDeposit), exceedsBound(memberBonded, amount, bounds.MaxMemberDeposit), bonded+amount < bounds.MinDeposit:
 		return types.OutcomeDepositOutOfBounds
-	case amount > e.getBalance(index):
+	case amount > e.view.getValue(index):
 		return types.OutcomeInsufficientFunds
 	case registry.concentratesStake(member, amount, bonded == 0, findMinDeposit(e.ledger.genesis)):
 		return types.OutcomeStakeConcentration

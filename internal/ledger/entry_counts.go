@@ -19,7 +19,7 @@ func (o *overlay) countEntry(balanceIndex uint32) {
 // countTransfers counts the entries of the transfers in items, whose outcomes are final.
 func (e *Execution) countTransfers(items []preparedItem, outcomes []types.Outcome) {
 	for index, outcome := range outcomes {
-		if outcome == types.OutcomeSettled {
+		if items[index].kind.MovesMoney(outcome) {
 			e.overlay.countEntry(items[index].fromIndex)
 			e.overlay.countEntry(items[index].toIndex)
 		}

@@ -24,6 +24,8 @@ type Execution struct {
 	// layers are the overlays of the ancestors that the ledger's tables lack. They
 	// are valid during one call.
 	layers []*overlay
+	// view has layers and overlay, and is valid for as long.
+	view stateView
 
 	rules                *types.Rules
 	blockTime, maxExpiry time.Time
@@ -47,6 +49,12 @@ type Execution struct {
 	err              error
 	// leaves are those of the current batch, which outcomes lacks.
 	leaves [][32]byte
+	// rawItems are those of the current transaction, if it has an extended kind.
+	rawItems []types.RawItem
+	// acceptedCredits wait for the end of the block's items.
+	acceptedCredits []credit
+	// reservedAmount is the sum of the block's new holds.
+	reservedAmount uint64
 }
 
 // Begin starts the block in slot after parent, a finished Execution, or after the
@@ -89,7 +97,7 @@ func (l *Ledger) begin(parent *Execution, replayed *types.Header, slot uint64, e
 	if e.rules.HasStakeInvariant && !base.registry.Rules().HasStakeInvariant {
 		e.state.registry.adoptStakeInvariant()
 	}
-	if err := e.applyEvidence(evidence); err != nil {
+	if err := e.runStep(func() error { e.closeExpiredPayments(); return e.applyEvidence(evidence) }); err != nil {
 		return nil, err
 	}
 	e.lacksStake = e.rules.RequiresBondedStake && e.state.registry.activeStake == 0
@@ -154,9 +162,9 @@ func (e *Execution) runStep(step func() error) error {
 	case e.isFinished:
 		return errFinished
 	case e.err == nil:
-		e.layers = layers
+		e.layers, e.view = layers, stateView{table: e.ledger.balances, layers: append(layers, e.overlay)}
 		e.err = step()
-		e.layers = nil
+		e.layers, e.view = nil, stateView{}
 	}
 	return e.err
 }
@@ -225,7 +233,9 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		if e.signatures != nil && !e.verifySignatures() {
 			return ErrInvalidSignature
 		}
+		e.finishOpenPayments()
 		e.decideProposals()
+		e.markResumedMembers()
 		e.state.registry.adoptNextArchiveNodes()
 		paidOut := e.payWithdrawals()
 		e.accrueRewards(votes)
@@ -242,7 +252,7 @@ func (e *Execution) Finish(votes *types.Votes) (result *Result, err error) {
 		// Root completes the tree, which makes it safe for concurrent reads.
 		e.outcomes.Root()
 		result = &Result{
-			Results: e.results, Outcomes: e.outcomes, IDs: e.overlay.ids, ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
+			Results: e.results, Outcomes: e.outcomes, IDs: e.listLeafDigests(), ParentStateRoot: e.base.root, TransactionsHash: e.transactionsHash,
 			Registry: e.state.registry, EndsEra: e.state.registry.Set != e.base.registry.Set, PaidOut: paidOut,
 			BatchHashes: e.batchHashes, SkippedBytes: e.skippedBytes, IDCheckHeight: e.ledger.getIDCheckHeight(e.rules, &e.state.ids),
 		}

@@ -228,12 +228,22 @@ func listGenesisBalances(genesis *types.Genesis) balanceMap {
 func (m balanceMap) replayEntries(t failureReporter, block *types.Block) {
 	t.Helper()
 	minIndex := uint32(0)
+	// A group applies at once, so its credits come first.
+	isGroupCredited := false
 	for entry := range block.Entries() {
+		if entry.IsGrouped && !isGroupCredited {
+			for _, later := range block.Results.Later {
+				if isGroupCredited = true; later.IsGrouped {
+					m[later.To] += later.Amount
+				}
+			}
+		}
 		if entry.Amount == 0 || entry.Amount > m[entry.From] || entry.Index < minIndex || entry.Height != block.Header.Height {
 			t.Fatalf("entry %+v is empty, out of order or exceeds the balance %d", entry, m[entry.From])
 		}
-		m[entry.From] -= entry.Amount
-		m[entry.To] += entry.Amount
+		if m[entry.From] -= entry.Amount; !entry.IsGrouped {
+			m[entry.To] += entry.Amount
+		}
 		minIndex = entry.Index + 1
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 
@@ -123,7 +122,7 @@ func readDeltas(source io.Reader, balanceCount uint32) (deltaList, error) {
 	}
 	for position := range deltas.countRecords() {
 		index, _ := deltas.getRecord(position)
-		if index >= balanceCount && index-stateproof.FirstCountIndex >= stateproof.MeasureCountArray(balanceCount) {
+		if !hasIndex(index, balanceCount) {
 			return nil, fmt.Errorf("index %d does not exist", index)
 		}
 	}

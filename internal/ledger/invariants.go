@@ -3,18 +3,30 @@ package ledger
 import (
 	"marlowe.example/marrow/internal/base/assert"
 	"marlowe.example/marrow/internal/format/stateproof"
+	"marlowe.example/marrow/types"
 )
 
 // assertInvariants stops the process before it can vote for a block that has created or
 // destroyed money, or whose validator set differs from the deposits.
 func (e *Execution) assertInvariants() {
 	// The sums are modulo 2^64, like the deltas.
-	var supplyChange uint64
+	var supplyChange, reservedChange uint64
 	for position := range e.overlay.deltas.countRecords() {
-		if index, delta := e.overlay.deltas.getRecord(position); index < stateproof.FirstCountIndex {
+		if index, delta := e.overlay.deltas.getRecord(position); index < stateproof.FirstRecordIndex {
 			supplyChange += delta
+		} else if index >= stateproof.FirstReservedIndex && index < stateproof.FirstCountIndex {
+			reservedChange += delta
 		}
 	}
+	supplyChange += reservedChange
+	heldChange := e.reservedAmount
+	for position := range e.results.Later {
+		if later := &e.results.Later[position]; later.Kind == types.ItemHold {
+			heldChange -= later.Amount
+		}
+	}
+	assert.That(reservedChange == heldChange, "block %d changes the reserved amounts by %d minor units, and the open holds by %d",
+		e.state.height, int64(reservedChange), int64(heldChange))
 	if registry := e.state.registry; registry.Revision == registry.Height {
 		supplyChange += registry.sumDeposits() - e.base.registry.sumDeposits()
 		registry.assertStakes()

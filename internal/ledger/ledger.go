@@ -22,7 +22,7 @@ var ErrStale = errors.New("execution does not descend from the committed state")
 type Result struct {
 	Results  types.Results
 	Outcomes *merkle.Tree
-	// IDs has one digest per item, duplicates included.
+	// IDs has one digest per leaf of Outcomes, duplicates included. That of a later outcome is from DeriveLaterDigest.
 	IDs              []types.IDDigest
 	ParentStateRoot  types.Hash
 	TransactionsHash types.Hash
@@ -68,6 +68,7 @@ type Finalized struct {
 type Ledger struct {
 	genesis       *types.Genesis
 	genesisHash   types.Hash
+	supply        uint64
 	scheme        bls.Scheme
 	signingPrefix []byte
 	readHistory   HistoryReader
@@ -114,9 +115,13 @@ func Open(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS, readHis
 // LoadGenesis or a successful Restore must precede any other use of the ledger.
 func OpenDeferred(genesis *types.Genesis, scheme bls.Scheme, genesisFiles fs.FS, readHistory HistoryReader) (*Ledger, error) {
 	genesisHash := genesis.Hash()
+	supply, err := genesis.SumSupply()
+	if err != nil {
+		return nil, err
+	}
 	l := &Ledger{
 		genesis: genesis, genesisHash: genesisHash, scheme: scheme, signingPrefix: types.BuildSigningPrefix(genesisHash),
-		readHistory: readHistory, ids: new(idIndex),
+		readHistory: readHistory, ids: new(idIndex), supply: supply,
 	}
 	if genesis.Predecessor != nil {
 		// Every start reports damage to the file.

@@ -28,10 +28,13 @@ func (r *Registry) findMemberIndex(name []byte, key uint32) (uint32, bool) {
 	return r.memberIndexes.findValue(key, func(index uint32) bool { return r.Members[index].packedName.equals(name) })
 }
 
+func (r *Registry) findNamedIndex(name []byte) (uint32, bool) {
+	return r.findMemberIndex(name, hashMemberName(name))
+}
+
 // FindMember returns the member with name, or nil.
 func (r *Registry) FindMember(name string) *Member {
-	encoded := []byte(name)
-	if index, exists := r.findMemberIndex(encoded, hashMemberName(encoded)); exists {
+	if index, exists := r.findNamedIndex([]byte(name)); exists {
 		return &r.Members[index]
 	}
 	return nil

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 
 	"marlowe.example/marrow/types"
 )
@@ -48,14 +49,83 @@ type OpenPaymentPage struct {
 	Registry *Registry
 }
 
-// ListOpenPayments returns at most query.Limit payments. Its error wraps ErrUnknownMember.
+// ListOpenPayments returns at most query.Limit payments, and at least one if there is any. Its error wraps ErrUnknownMember.
 func (l *Ledger) ListOpenPayments(query OpenPaymentQuery) (OpenPaymentPage, error) {
-	page := OpenPaymentPage{Registry: l.Registry()}
-	if page.Registry.FindMember(query.Accounts.Member) == nil {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	page, view := OpenPaymentPage{Registry: l.head.registry}, l.viewCommittedState()
+	memberIndex, exists := page.Registry.findNamedIndex([]byte(query.Accounts.Member))
+	if !exists {
 		return page, fmt.Errorf("%w: %.64q", ErrUnknownMember, query.Accounts.Member)
 	}
+	tree := byPayer
+	if query.IsIncoming {
+		tree = byPayee
+	}
+	start, end := query.computeRange(memberIndex)
+	l.head.open.trees[tree].Ascend(start, func(entry indexEntry) bool {
+		if !entry.precedes(end) {
+			return false
+		}
+		if len(page.Payments) >= max(query.Limit, 1) {
+			page.Next = query.buildCursor(&page.Payments[len(page.Payments)-1])
+			return false
+		}
+		page.Payments = append(page.Payments, l.readOpenPayment(&view, entry.slot))
+		return true
+	})
 	return page, nil
 }
 
+// computeRange returns the keys of the page's list, from start up to end.
+func (q *OpenPaymentQuery) computeRange(memberIndex uint32) (start, end indexEntry) {
+	first := newAccountKey(memberIndex, q.Accounts.Number)
+	last := first
+	if q.Accounts.IsWildcard {
+		last = newAccountKey(memberIndex, math.MaxUint32)
+	}
+	start, end = newListStart(q.Kind, first), newListStart(q.Kind, last+1)
+	if c := q.After; c != nil {
+		next := newListEntry(q.Kind, newAccountKey(memberIndex, c.Number), c.Priority, encodeArrival(c.FirstHeight, c.FirstIndex)+1)
+		if start.precedes(next) {
+			start = next
+		}
+	}
+	return start, end
+}
+
+func (q *OpenPaymentQuery) buildCursor(last *OpenPayment) *OpenPaymentCursor {
+	cursor := &OpenPaymentCursor{Number: last.From.Number, Priority: last.Priority, FirstHeight: last.FirstHeight, FirstIndex: last.FirstIndex}
+	if q.IsIncoming {
+		cursor.Number = last.To.Number
+	}
+	return cursor
+}
+
 // FindOpenPayment returns the payment with digest, or nil unless it is open in the state of the returned registry.
-func (l *Ledger) FindOpenPayment(types.IDDigest) (*OpenPayment, *Registry) { return nil, l.Registry() }
+func (l *Ledger) FindOpenPayment(digest types.IDDigest) (*OpenPayment, *Registry) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if slot, isOpen := l.head.open.findSlot(&digest); isOpen {
+		return new(l.readOpenPayment(new(l.viewCommittedState()), slot)), l.head.registry
+	}
+	return nil, l.head.registry
+}
+
+// readOpenPayment requires the read lock.
+func (l *Ledger) readOpenPayment(view *stateView, slot uint32) OpenPayment {
+	record := view.readRecord(slot)
+	return OpenPayment{record.describePayment(l.head.registry), types.Terms{Deadline: record.deadline, Priority: record.priority}}
+}
+
+// sumOpenHolds requires the read lock.
+func (l *Ledger) sumOpenHolds() (sum uint64) {
+	view := l.viewCommittedState()
+	l.head.open.trees[byDigest].Scan(func(entry indexEntry) bool {
+		if record := view.readRecord(entry.slot); record.kind == types.ItemHold {
+			sum += record.amount
+		}
+		return true
+	})
+	return sum
+}

@@ -7,7 +7,7 @@ import (
 )
 
 func (e *Execution) computeParameterRanges() types.ParameterRanges {
-	return e.rules.ComputeRanges(e.ledger.genesis, e.getBalance(treasuryIndex))
+	return e.rules.ComputeRanges(e.ledger.genesis, e.view.getValue(treasuryIndex))
 }
 
 // isWithinBounds reports whether a proposal may replace the parameters with changed.

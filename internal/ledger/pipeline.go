@@ -20,8 +20,8 @@ const (
 
 func (e *Execution) describeAncestry() ancestry {
 	return ancestry{
-		rules: e.rules, registry: e.base.registry, balances: e.ledger.balances, ids: e.ledger.ids,
-		layers: e.layers, forgottenHeight: e.state.ids.forgottenHeight,
+		rules: e.rules, registry: e.base.registry, ids: e.ledger.ids,
+		stateView: stateView{table: e.ledger.balances, layers: e.layers}, forgottenHeight: e.state.ids.forgottenHeight,
 	}
 }
 
@@ -109,7 +109,7 @@ func (e *Execution) setMember(transaction *preparedTransaction, memberIndex int3
 	if registry.Revision != registry.Height {
 		return
 	}
-	lacksAccount := func(item preparedItem) bool { return item.kind == types.ItemTransfer && !item.hasAccounts }
+	lacksAccount := func(item preparedItem) bool { return item.kind.HasTransferFields() && !item.hasAccounts }
 	if transaction.member != nil && !slices.ContainsFunc(transaction.items, lacksAccount) {
 		return
 	}
@@ -118,7 +118,7 @@ func (e *Execution) setMember(transaction *preparedTransaction, memberIndex int3
 	for index, item := range transaction.raw.Items() {
 		prepared := &transaction.items[index]
 		prepared.setAccounts(transaction.member, registry.FindMember(string(item.ToMember)))
-		prepared.parentBalance = ancestors.getBalance(prepared.fromIndex)
+		prepared.parentBalance = ancestors.getValue(prepared.fromIndex)
 	}
 }
 

@@ -37,8 +37,13 @@ type preparedItem struct {
 }
 
 func (i *preparedItem) getExpectedOutcome() types.Outcome {
-	if i.kind == types.ItemSecondaryID {
+	switch {
+	case i.kind == types.ItemTransfer:
+	case i.kind == types.ItemSecondaryID:
 		return types.OutcomeSecondaryIDUsed
+	case i.kind.HasDeadline():
+		// openPayment relies on this leaf.
+		return i.kind.GetOpenOutcome()
 	}
 	return types.OutcomeSettled
 }
@@ -46,21 +51,12 @@ func (i *preparedItem) getExpectedOutcome() types.Outcome {
 // ancestry is what a block's ancestors have left. Nothing changes it during one step of an Execution,
 // so other goroutines can read it meanwhile.
 type ancestry struct {
-	rules           *types.Rules
-	registry        *Registry
-	balances        *balanceTable
+	rules    *types.Rules
+	registry *Registry
+	// The view has the values before the block.
+	stateView
 	ids             *idIndex
-	layers          []*overlay
 	forgottenHeight uint64
-}
-
-// getBalance returns the balance at index before the block.
-func (a *ancestry) getBalance(index uint32) uint64 {
-	balance := a.balances.getBalance(index)
-	for _, layer := range a.layers {
-		balance += layer.getDelta(index)
-	}
-	return balance
 }
 
 // preparedBatch is a batch with the work that does not depend on the block's earlier transactions.
@@ -196,7 +192,7 @@ func (p *preparedBatch) readAncestors(a *ancestry, items []preparedItem) {
 	p.prefetchAncestors(a, items)
 	for index := range items {
 		item := &items[index]
-		item.parentBalance = a.getBalance(item.fromIndex)
+		item.parentBalance = a.getValue(item.fromIndex)
 		item.hasEarlierID = a.ids.findHeight(&item.digest, item.idKey, item.idShard) > a.forgottenHeight
 		for _, layer := range a.layers {
 			item.hasEarlierID = item.hasEarlierID || (layer.height > a.forgottenHeight && layer.hasID(item))
@@ -208,7 +204,7 @@ func (p *preparedBatch) prefetchAncestors(a *ancestry, items []preparedItem) {
 	addresses := p.addresses
 	for index := range items {
 		item := &items[index]
-		addresses = cacheline.Append(addresses, a.balances.locateBalance(item.fromIndex))
+		addresses = cacheline.Append(addresses, a.table.locateBalance(item.fromIndex))
 		addresses = a.ids.shards[item.idShard].appendAddresses(addresses, item.idKey)
 		for _, layer := range a.layers {
 			addresses = layer.idPositions.appendSlotAddresses(addresses, item.idKey)

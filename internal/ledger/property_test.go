@@ -48,18 +48,22 @@ func TestLedgerMatchesModel(t *testing.T) {
 			case 6:
 				p.leader = restoreCopy(t, network, p.leader)
 			case 5:
-				p.executeSibling()
+				p.executeSibling(p.drawEvidence(), p.drawCandidates())
 			}
 			p.appendBlock(uint64(1+p.drawBelow(2)), p.drawEvidence(), p.drawCandidates())
 			p.model.balances.assertMatches(t, p.leader)
 			p.replayed.assertMatches(t, p.leader)
 		}
-		p.commitOldest(len(p.uncommitted))
-		assertEqual(t, "validator's snapshot", encodeSnapshot(p.validator.Snapshot()), encodeSnapshot(p.leader.Snapshot()))
-		for _, sibling := range p.siblings {
-			assertError(t, p.validator.Commit(sibling), ledger.ErrStale)
-		}
+		p.assertReplicasAgree()
 	})
+}
+
+func (p *replicaPair) assertReplicasAgree() {
+	p.commitOldest(len(p.uncommitted))
+	assertEqual(p.t, "validator's snapshot", encodeSnapshot(p.validator.Snapshot()), encodeSnapshot(p.leader.Snapshot()))
+	for _, sibling := range p.siblings {
+		assertError(p.t, p.validator.Commit(sibling), ledger.ErrStale)
+	}
 }
 
 func (p *replicaPair) drawBelow(limit int) int {
@@ -131,15 +135,14 @@ func (p *replicaPair) drawTransaction() []byte {
 	return p.SignTransaction(p.MemberKeys[member], transaction)
 }
 
-func (p *replicaPair) executeSibling() {
-	evidence := p.drawEvidence()
+func (p *replicaPair) executeSibling(evidence []types.Evidence, candidates [][]byte) {
 	sibling := p.beginBlock(p.validator, p.parent, p.leader.Registry().Slot+1, evidence)
-	p.filterTransactions(sibling, p.drawCandidates())
+	p.filterTransactions(sibling, candidates)
 	testnet.Must(sibling.Finish(&types.Votes{Evidence: evidence}))
 	p.siblings = append(p.siblings, sibling, testnet.Must(p.validator.Begin(sibling, 1<<40, nil, false)))
 }
 
-func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, candidates [][]byte) {
+func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, candidates [][]byte) *types.Block {
 	block := &types.Block{Votes: types.Votes{Evidence: evidence, Certificates: make([]types.Aggregate, 1)}}
 	block.Votes.Certificates[0].Signers = types.NewBitmap(0, 2, 3, 100)
 	execution := p.beginBlock(p.leader, nil, p.leader.Registry().Slot+slotGap, evidence)
@@ -152,12 +155,15 @@ func (p *replicaPair) appendBlock(slotGap uint64, evidence []types.Evidence, can
 	assertError(p.t, p.leader.Commit(execution), nil)
 	result.FillHeader(&block.Header)
 	block.Results = result.Results
-	assertEqual(p.t, "outcomes", block.Results.Outcomes, p.model.applyBlock(block))
-	p.model.applyForcedWithdrawals(p.t, result.Registry)
+	if p.model != nil {
+		assertEqual(p.t, "outcomes", block.Results.Outcomes, p.model.applyBlock(block))
+		p.model.applyForcedWithdrawals(p.t, result.Registry)
+	}
 	assertStakeInvariant(p.t, result.Registry)
 	assertEqual(p.t, "outcome root", result.Outcomes.Root(), types.BuildOutcomeTree(block).Root())
 	p.replayed.replayEntries(p.t, block)
 	p.validateBlock(block)
+	return block
 }
 
 func (p *replicaPair) validateBlock(block *types.Block) {

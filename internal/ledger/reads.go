@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
 
@@ -99,7 +100,13 @@ func (l *Ledger) SumSupply() (Balance, error) {
 		supply.Amount, overflow = sum, overflow|carry
 	}
 	for index := range l.head.registry.balanceCount {
-		addAmount(l.getCommittedBalance(index))
+		funds := l.getCommittedFunds(index)
+		addAmount(funds.Available)
+		addAmount(funds.Reserved)
+		supply.Reserved += funds.Reserved
+	}
+	if heldAmount := l.sumOpenHolds(); heldAmount != supply.Reserved {
+		return supply, fmt.Errorf("%d minor units are reserved at height %d, but the open holds have %d", supply.Reserved, supply.Height, heldAmount)
 	}
 	for index := range l.head.registry.Validators {
 		addAmount(l.head.registry.Validators[index].Deposit())
@@ -107,23 +114,26 @@ func (l *Ledger) SumSupply() (Balance, error) {
 	if overflow != 0 {
 		return supply, errors.New("the sum of all balances and deposits overflows 64 bits")
 	}
-	expected, err := l.genesis.SumSupply()
-	if err == nil && supply.Amount != expected {
-		err = fmt.Errorf("supply at height %d is %d minor units, expected %d", supply.Height, supply.Amount, expected)
+	if supply.Amount != l.supply {
+		return supply, fmt.Errorf("supply at height %d is %d minor units, expected %d", supply.Height, supply.Amount, l.supply)
 	}
-	return supply, err
+	return supply, nil
 }
 
 // getCommittedFunds requires the read lock.
 func (l *Ledger) getCommittedFunds(index uint32) Funds {
-	return Funds{Available: l.getCommittedBalance(index)}
+	view := l.viewCommittedState()
+	funds := Funds{Available: view.getValue(index)}
+	if reservedIndex, exists := stateproof.FindReservedIndex(index); exists && l.head.open.countRecords() > 0 {
+		funds.Reserved = view.getValue(reservedIndex)
+	}
+	return funds
 }
 
-// getCommittedBalance requires the read lock.
-func (l *Ledger) getCommittedBalance(index uint32) uint64 {
-	balance := l.balances.getBalance(index)
-	if l.unflushed != nil {
-		balance += l.unflushed.getDelta(index)
+// viewCommittedState returns a view that is valid while the caller holds the read lock.
+func (l *Ledger) viewCommittedState() stateView {
+	if l.unflushed == nil {
+		return stateView{table: l.balances}
 	}
-	return balance
+	return stateView{table: l.balances, layers: []*overlay{l.unflushed}}
 }

@@ -55,7 +55,7 @@ func (e *Execution) payRewards() {
 	if owed == 0 {
 		return
 	}
-	available := min(owed, e.getBalance(treasuryIndex))
+	available := min(owed, e.view.getValue(treasuryIndex))
 	for index := range registry.Participation {
 		amount, _ := multiplyRatio(registry.Participation[index].AccruedReward, available, owed)
 		registry.Participation[index].AccruedReward = 0

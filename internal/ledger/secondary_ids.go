@@ -6,7 +6,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A block records one digest per item. That of a secondary ID is zero unless its transfer settles, so that the
+// A block records one digest per item. That of a secondary ID is zero unless its payment settles or opens, so that the
 // payment can be issued again after a rejection.
 
 // checkFormat refuses transfers in the format of another protocol version.
@@ -45,10 +45,10 @@ func (e *Execution) hasRememberedID(items []preparedItem) bool {
 	return false
 }
 
-// useSecondaryIDs records the secondary IDs of a settled transfer, which start at the block's item firstIndex.
-func (e *Execution) useSecondaryIDs(secondaryIDs []preparedItem, firstIndex int) {
+// useSecondaryIDs records the secondary IDs of a payment with outcome, which start at the block's item firstIndex.
+func (e *Execution) useSecondaryIDs(secondaryIDs []preparedItem, firstIndex int, outcome types.Outcome) {
 	for offset := range secondaryIDs {
 		e.overlay.setID(firstIndex+offset, &secondaryIDs[offset])
-		e.results.Outcomes[firstIndex+offset] = types.OutcomeSecondaryIDUsed
+		e.results.Outcomes[firstIndex+offset] = outcome.GetSecondaryOutcome()
 	}
 }

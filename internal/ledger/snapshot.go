@@ -16,7 +16,8 @@ import (
 )
 
 // A snapshot is its magic, the manifest with a 32-bit length, the sections, and the pages of balances and then of
-// entry counts. Everything after the manifest has its size and hash in a part before it.
+// entry counts. Each other page that is not zero follows, after its 32-bit index.
+// Everything after the manifest has its size and hash in a part before it.
 const (
 	snapshotMagic = "marrow-snapshot/3\n"
 	// unpackedSnapshotMagic is that of a state without Rules.HasSectionParts.
@@ -45,8 +46,8 @@ type Snapshot struct {
 	balances  *balanceTable
 	lastFlush *flushRecord
 	mutex     *sync.RWMutex
-	// pageCounts has one element for each of listArrays.
-	pageCounts []uint32
+	// pageCounts has one element for each of listArrays, and sparsePageCounts for each of listSparseArrays.
+	pageCounts, sparsePageCounts []uint32
 }
 
 // Snapshot returns the committed state. It copies no balances or IDs. It keeps the deltas of all later blocks
@@ -61,6 +62,9 @@ func (l *Ledger) Snapshot() *Snapshot {
 	for _, array := range l.balances.listArrays(l.head.registry.Rules()) {
 		snapshot.pageCounts = append(snapshot.pageCounts, array.countPages())
 	}
+	for _, array := range l.balances.listSparseArrays() {
+		snapshot.sparsePageCounts = append(snapshot.sparsePageCounts, array.countPages())
+	}
 	return snapshot
 }
 
@@ -73,6 +77,7 @@ func (s *Snapshot) EstimateBytes() (sizeBytes int) {
 	for _, pageCount := range s.pageCounts {
 		sizeBytes += int(pageCount) * pageBytes
 	}
+	sizeBytes += s.state.open.countRecords() * 8 * (stateproof.ValuesPerRecord + 1)
 	return sizeBytes + countSectionBytes(s.state.listAllSections())
 }
 
@@ -154,6 +159,7 @@ func (s *Snapshot) WriteTo(destination io.Writer) (int64, error) {
 			writer.writeBytes(encodePage(buffer, p, rules.HasSectionParts))
 		}
 	}
+	s.writeSparsePages(writer, buffer)
 	return writer.finish()
 }
 
@@ -189,6 +195,7 @@ func (l *Ledger) RestoreWithIncrements(source io.Reader, expectedRoot types.Hash
 	if err := restored.verifyBalances(balances); err != nil {
 		return err
 	}
+	restored.open = buildOpenIndex(balances, restored.registry)
 	l.ids, l.headExecution = buildIDIndex(restored.ids, restored.height, l.countRetainedBlocks(restored)), nil
 	l.parent.Store(nil)
 	l.publishState(restored, balances, nil)

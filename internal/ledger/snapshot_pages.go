@@ -54,6 +54,19 @@ func (s *Snapshot) iteratePages(array *pageArray, pageCount uint32) iter.Seq[*pa
 	}
 }
 
+func (s *Snapshot) writeSparsePages(writer *snapshotWriter, buffer *[maxPackedPageBytes]byte) {
+	for position, array := range s.balances.listSparseArrays() {
+		pageIndex := array.firstPage
+		for p := range s.iteratePages(array, s.sparsePageCounts[position]) {
+			if *p != zeroChunk[0] {
+				writer.writeBytes(binary.BigEndian.AppendUint32(nil, pageIndex))
+				writer.writeBytes(encodePage(buffer, p, true))
+			}
+			pageIndex++
+		}
+	}
+}
+
 // copyPages fills copies from the offset first of array on, and returns the last block that they include.
 func (s *Snapshot) copyPages(copies []page, array *pageArray, first uint32) *flushRecord {
 	s.mutex.RLock()
@@ -113,7 +126,31 @@ func readBalances(source io.Reader, registry *Registry) (*balanceTable, error) {
 			}
 		}
 	}
+	if registry.Rules().HasOpenPayments {
+		return balances, reader.readSparsePages(balances, registry.balanceCount)
+	}
 	return balances, checkEnd(reader)
+}
+
+// readSparsePages reads to the end of the snapshot.
+func (r *pageReader) readSparsePages(balances *balanceTable, balanceCount uint32) error {
+	for minIndex := stateproof.FirstPages[stateproof.RecordArray]; ; {
+		var pageIndex uint32
+		if err := binary.Read(r, binary.BigEndian, &pageIndex); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("data follows the last part: %w", err)
+		}
+		if pageIndex < minIndex || pageIndex >= stateproof.FirstCountPage || !hasIndex(pageIndex*balancesPerPage, balanceCount) {
+			return fmt.Errorf("data follows the last part: page %d is out of order or does not exist", pageIndex)
+		}
+		array, offset := balances.locatePage(pageIndex)
+		array.growPages((offset + 1) * balancesPerPage)
+		if err := r.readPage(array, offset); err != nil {
+			return fmt.Errorf("page %d: %w", pageIndex, err)
+		}
+		minIndex = pageIndex + 1
+	}
 }
 
 // checkEnd returns an error unless source has no more bytes.

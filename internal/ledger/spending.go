@@ -124,7 +124,7 @@ func (e *Execution) findAllowance(member *Member, key *types.PublicKey) *allowan
 	}
 	if a.limit = *limit; limit.MaxPerDay != 0 {
 		a.spending = e.editKeySpending(key)
-		a.remaining = a.spending.subtractFrom(limit.MaxPerDay)
+		a.updateRemaining()
 	}
 	return a
 }
@@ -140,12 +140,28 @@ func (e *Execution) editKeySpending(key *types.PublicKey) *spending {
 	return record
 }
 
-func (e *Execution) executeRestrictedTransfer(item *preparedItem, a *allowance) types.Outcome {
+// checkPayment reports whether a forbids the payment item. a may be nil.
+func (a *allowance) checkPayment(item *preparedItem) (rejection types.Outcome, isRejected bool) {
 	switch {
+	case a == nil:
 	case a.isSuspended:
-		return types.OutcomeMemberSuspended
+		return types.OutcomeMemberSuspended, true
 	case !a.limit.AllowsTransfer(item.fromNumber, item.amount) || item.amount > a.remaining:
-		return types.OutcomeKeyLimitExceeded
+		return types.OutcomeKeyLimitExceeded, true
+	}
+	return 0, false
+}
+
+// updateRemaining follows a change of the spending. a may be nil.
+func (a *allowance) updateRemaining() {
+	if a != nil && a.spending != nil {
+		a.remaining = a.spending.subtractFrom(a.limit.MaxPerDay)
+	}
+}
+
+func (e *Execution) executeRestrictedTransfer(item *preparedItem, a *allowance) types.Outcome {
+	if rejection, isRejected := a.checkPayment(item); isRejected {
+		return rejection
 	}
 	outcome := e.executeTransfer(item)
 	if outcome == types.OutcomeSettled {

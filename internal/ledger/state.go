@@ -71,6 +71,7 @@ type state struct {
 	height, slot uint64
 	registry     *Registry
 	ids          idWindow
+	open         *openIndex
 	// stripes[k] and deltas[k] belong to the latest height that is k modulo stripeCount, or to genesis.
 	// A stripe has page hashes. The manifest omits its size, and a snapshot its data.
 	stripes, deltas [stripeCount]section
@@ -255,7 +256,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	if registry.Rules().HasArchiveNodes {
 		registry.startArchiveNodes(genesis)
 	}
-	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry}
+	s := &state{version: registry.Rules().ManifestVersion, genesisHash: genesis.Hash(), registry: registry, open: newOpenIndex()}
 	for stripe := range uint32(stripeCount) {
 		s.sealStripe(stripe, balances.hashStripe(stripe, nil))
 		s.setDeltas(stripe, nil)

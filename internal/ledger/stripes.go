@@ -72,10 +72,15 @@ func (t *balanceTable) listStripePages(stripe uint32, deltas deltaList) []stripe
 		adjustments[position] = uint64(index)<<32 | uint64(position)
 	}
 	slices.Sort(adjustments)
-	firstCount, _ := slices.BinarySearch(adjustments, stateproof.FirstCountIndex<<32)
 	pages := make([]stripePage, 0, 2*t.arrays[0].countPages()/stripeCount)
-	pages = t.arrays[0].appendStripePages(pages, stripe, adjustments[:firstCount])
-	return t.arrays[1].appendStripePages(pages, stripe, adjustments[firstCount:])
+	for array := range t.arrays {
+		end := len(adjustments)
+		if array+1 < len(t.arrays) {
+			end, _ = slices.BinarySearch(adjustments, uint64(t.arrays[array+1].firstPage)*balancesPerPage<<32)
+		}
+		pages, adjustments = t.arrays[array].appendStripePages(pages, stripe, adjustments[:end]), adjustments[end:]
+	}
+	return pages
 }
 
 // appendStripePages appends the pages of stripe that are allocated or have one of the ascending adjustments.

@@ -70,19 +70,26 @@ func (e *Execution) executeTransfers(transaction preparedTransaction, firstIndex
 	if transaction.member.isRestricted {
 		allowance = e.findAllowance(transaction.member, transaction.raw.GetMemberKey())
 	}
+	if e.rawItems = e.rawItems[:0]; transaction.raw.ExtendedCount > 0 {
+		for _, item := range transaction.raw.Items() {
+			e.rawItems = append(e.rawItems, item)
+		}
+	}
 	for index := 0; index < len(items); {
 		item, secondaryIDs := &items[index], listSecondaryIDs(items[index+1:])
 		switch {
 		case outcomes[index] == types.OutcomeDuplicate:
 		case e.hasRememberedID(secondaryIDs):
 			outcomes[index] = types.OutcomeDuplicatePayment
+		case item.kind != types.ItemTransfer:
+			outcomes[index] = e.executeExtendedItem(transaction, index, firstIndex+index, allowance)
 		case allowance != nil:
 			outcomes[index] = e.executeRestrictedTransfer(item, allowance)
 		default:
 			outcomes[index] = e.executeTransfer(item)
 		}
-		if outcomes[index] == types.OutcomeSettled {
-			e.useSecondaryIDs(secondaryIDs, firstIndex+index+1)
+		if outcomes[index].IsApplied() {
+			e.useSecondaryIDs(secondaryIDs, firstIndex+index+1, outcomes[index])
 		} else {
 			hasFailure = true
 		}
@@ -123,14 +130,10 @@ func (e *Execution) revertTransfers(items []preparedItem, firstIndex int, allowa
 	}
 }
 
-func (e *Execution) getBalance(index uint32) uint64 {
-	ancestors := e.describeAncestry()
-	return ancestors.getBalance(index) + e.overlay.getDelta(index)
-}
-
 // creditMember adds amount to a member's account 0 and returns the posting.
 func (e *Execution) creditMember(name string, validator types.NodeID, amount uint64) types.Posting {
 	index, _ := e.state.registry.FindMember(name).findBalanceIndex(0)
 	e.overlay.addDelta(index, amount)
+	e.markCredited(index)
 	return types.Posting{Validator: validator, Account: types.Account{Member: name}, Amount: amount}
 }

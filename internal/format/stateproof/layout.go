@@ -3,6 +3,7 @@
 package stateproof
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -10,7 +11,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// The state is an array of 64-bit values: the balances from index 0, and the entry counts from FirstCountIndex.
+// The state is a sparse list of 64-bit values, which the arrays below divide.
 const (
 	ValuesPerPage  = 1 << valueIndexBits
 	valueIndexBits = 9
@@ -21,12 +22,68 @@ const (
 	StripeRecordBytes = 4 + sha256.Size
 	// DeltaBytes is the size of a value's index and its difference modulo 2^64.
 	DeltaBytes = 4 + 8
-	// FirstCountIndex exceeds every balance index. The counts of all deposits precede those of the accounts.
+	// FirstRecordIndex exceeds every balance index. Each of MaxRecords slots has ValuesPerRecord values for an open payment.
+	FirstRecordIndex = 0x91 << 24
+	ValuesPerRecord  = 12
+	MaxRecords       = 1 << 22
+	// The event count of each member, from FirstEventIndex on, precedes the reserved amount of each account.
+	FirstEventIndex      = 0x94 << 24
+	FirstReservedIndex   = FirstEventIndex + types.MaxMembers
+	maxReservingAccounts = FirstCountIndex - FirstReservedIndex
+	// From FirstCountIndex on, the entry counts of all deposits precede those of the accounts.
 	FirstCountIndex        = 3 << 30
 	FirstCountPage         = FirstCountIndex / ValuesPerPage
 	firstAccountCountIndex = FirstCountIndex + types.MaxValidators
 	maxCountedAccounts     = 1<<32 - firstAccountCountIndex
 )
+
+// The arrays of the state, by ascending index. Only Rules.HasOpenPayments changes the two in the middle.
+const (
+	// BalanceArray has the available part of each balance.
+	BalanceArray = iota
+	RecordArray
+	ReservedArray
+	CountArray
+	ArrayCount
+)
+
+// FirstPages has the index of each array's first page.
+var FirstPages = [ArrayCount]uint32{0, FirstRecordIndex / ValuesPerPage, FirstEventIndex / ValuesPerPage, FirstCountPage}
+
+// arraysByPrefix has the array for the highest 8 bits of an index.
+var arraysByPrefix = func() (arrays [256]uint8) {
+	for array, firstPage := range FirstPages {
+		for prefix := firstPage >> pagePrefixShift; prefix < uint32(len(arrays)); prefix++ {
+			arrays[prefix] = uint8(array)
+		}
+	}
+	return arrays
+}()
+
+const pagePrefixShift = 24 - valueIndexBits
+
+// LocatePage returns the array of a page, and the page's offset in it.
+func LocatePage(pageIndex uint32) (array, offset uint32) {
+	array = uint32(arraysByPrefix[uint8(pageIndex>>pagePrefixShift)]) % ArrayCount
+	return array, pageIndex - FirstPages[array]
+}
+
+// MeasureArray returns the number of values that array can have in a state with balanceCount balances.
+func MeasureArray(array, balanceCount uint32) uint32 {
+	return [ArrayCount]uint32{
+		balanceCount, MaxRecords * ValuesPerRecord, types.MaxMembers + min(balanceCount, maxReservingAccounts),
+		types.MaxValidators + min(balanceCount, maxCountedAccounts),
+	}[array]
+}
+
+// FindReservedIndex returns the index of the reserved amount of the account at balanceIndex.
+// With the default max_opened_accounts, every account has one.
+func FindReservedIndex(balanceIndex uint32) (reservedIndex uint32, exists bool) {
+	return FirstReservedIndex + balanceIndex, balanceIndex < maxReservingAccounts
+}
+
+// GetEventCountIndex returns the index of the event count of the member at memberIndex in the registry.
+func GetEventCountIndex(memberIndex uint32) uint32 { return FirstEventIndex + memberIndex }
 
 // FindCountIndex returns the index of the entry count of the account at balanceIndex.
 // With the default max_opened_accounts, every account has one.
@@ -36,11 +93,6 @@ func FindCountIndex(balanceIndex uint32) (countIndex uint32, exists bool) {
 
 // GetDepositCountIndex returns the index of the entry count of a validator's deposit.
 func GetDepositCountIndex(validator types.NodeID) uint32 { return FirstCountIndex + uint32(validator) }
-
-// MeasureCountArray returns the number of entry counts in a state with balanceCount balances.
-func MeasureCountArray(balanceCount uint32) uint32 {
-	return types.MaxValidators + min(balanceCount, maxCountedAccounts)
-}
 
 // AccountLayout locates the balances of one member. The accounts of the genesis and the later ones are each consecutive.
 type AccountLayout struct{ AccountCount, GenesisAccounts, GenesisIndex, OpenedIndex uint32 }
@@ -58,12 +110,15 @@ func (l AccountLayout) FindBalanceIndex(number uint32) (index uint32, exists boo
 }
 
 // Selection has the ascending indexes of the values of a selector's existing accounts.
-type Selection struct{ balanceIndexes, countIndexes []uint32 }
+type Selection struct{ balanceIndexes, eventIndexes, reservedIndexes, countIndexes []uint32 }
 
-// SelectValues returns the Selection of selector, whose member has layout. A deposit has only a count.
-func SelectValues(selector types.AccountSelector, layout AccountLayout) (selection Selection) {
+// SelectValues returns the Selection of selector, whose member has layout and memberIndex. A deposit has only a count.
+func SelectValues(selector types.AccountSelector, layout AccountLayout, memberIndex uint32) (selection Selection) {
 	if selector.Member == types.DepositMember && selector.Number < types.MaxValidators {
 		return Selection{countIndexes: []uint32{GetDepositCountIndex(types.NodeID(selector.Number))}}
+	}
+	if layout.AccountCount > 0 {
+		selection.eventIndexes = []uint32{GetEventCountIndex(memberIndex)}
 	}
 	for number := selector.Number; selector.IsWildcard || number == selector.Number; number++ {
 		index, exists := layout.FindBalanceIndex(number)
@@ -71,6 +126,9 @@ func SelectValues(selector types.AccountSelector, layout AccountLayout) (selecti
 			break
 		}
 		selection.balanceIndexes = append(selection.balanceIndexes, index)
+		if reservedIndex, exists := FindReservedIndex(index); exists {
+			selection.reservedIndexes = append(selection.reservedIndexes, reservedIndex)
+		}
 		if countIndex, exists := FindCountIndex(index); exists {
 			selection.countIndexes = append(selection.countIndexes, countIndex)
 		}
@@ -81,7 +139,7 @@ func SelectValues(selector types.AccountSelector, layout AccountLayout) (selecti
 // ListPageIndexes returns the ascending indexes of the pages with the values of selections.
 func ListPageIndexes(selections ...Selection) (pageIndexes []uint32) {
 	for _, selection := range selections {
-		for _, index := range slices.Concat(selection.balanceIndexes, selection.countIndexes) {
+		for _, index := range slices.Concat(selection.balanceIndexes, selection.eventIndexes, selection.reservedIndexes, selection.countIndexes) {
 			if len(pageIndexes) == 0 || pageIndexes[len(pageIndexes)-1] != index/ValuesPerPage {
 				pageIndexes = append(pageIndexes, index/ValuesPerPage)
 			}
@@ -95,6 +153,31 @@ func ListPageIndexes(selections ...Selection) (pageIndexes []uint32) {
 type PageSubset struct {
 	Indexes []uint32
 	Data    []byte
+}
+
+// locateReservedPages returns the offsets in Data between which the pages of ReservedArray are.
+func (s PageSubset) locateReservedPages() (start, end int) {
+	start, _ = slices.BinarySearch(s.Indexes, FirstPages[ReservedArray])
+	end, _ = slices.BinarySearch(s.Indexes, FirstCountPage)
+	return start * PageBytes, end * PageBytes
+}
+
+// CompactData returns BalanceProof.Pages, and may overwrite Data.
+func (s PageSubset) CompactData() []byte {
+	start, end := s.locateReservedPages()
+	if bytes.Count(s.Data[start:end], []byte{0}) < end-start {
+		return s.Data
+	}
+	return slices.Delete(s.Data, start, end)
+}
+
+// expandPages is the inverse of CompactData.
+func expandPages(pageIndexes []uint32, compacted []byte) PageSubset {
+	s := PageSubset{pageIndexes, compacted}
+	if start, end := s.locateReservedPages(); len(compacted) == len(pageIndexes)*PageBytes-(end-start) {
+		s.Data = slices.Concat(compacted[:start], make([]byte, end-start), compacted[start:])
+	}
+	return s
 }
 
 // findPage returns nil if the subset lacks the page.

@@ -75,6 +75,7 @@ type registry struct {
 	// revision is the height of the last block that changed the section.
 	revision        uint64
 	layoutsByMember map[string]AccountLayout
+	indexesByMember map[string]uint32
 	// deposits is indexed by validator.
 	deposits []uint64
 }
@@ -87,7 +88,7 @@ func (r *registry) Code(c *codec.Coder) {
 	}
 	c.Uint32(&balanceCount)
 	codec.Optional(c, new(*types.ValidatorSet))
-	r.layoutsByMember = map[string]AccountLayout{}
+	r.layoutsByMember, r.indexesByMember = map[string]AccountLayout{}, map[string]uint32{}
 	codec.SliceFunc(c, new([]string), types.MaxMembers, func(name *string) {
 		var layout AccountLayout
 		var stakeLimitHeight uint64
@@ -97,6 +98,7 @@ func (r *registry) Code(c *codec.Coder) {
 			c.Uint32(field)
 		}
 		c.Uint64(&stakeLimitHeight)
+		r.indexesByMember[*name] = uint32(len(r.layoutsByMember))
 		r.layoutsByMember[*name] = layout
 	})
 	codec.SliceFunc(c, &r.deposits, types.MaxValidators, func(deposit *uint64) { *deposit = decodeDeposit(c) })

@@ -15,7 +15,7 @@ import (
 // range of pages. The state root has the hash of a directory of those parts, so a proof needs only the parts
 // with its pages.
 const (
-	// rangeBits limits the pages of balances, and those of entry counts, to 1<<rangeBits ranges each.
+	// rangeBits limits the pages of each array to 1<<rangeBits ranges.
 	rangeBits = 7
 	// directoryEntryBytes is the size of a part's first page index, size and hash.
 	directoryEntryBytes = 4 + 4 + sha256.Size
@@ -34,13 +34,13 @@ var (
 	StripeRecords = RecordLayout{sizeBytes: StripeRecordBytes}
 )
 
-// locateRecord returns 0 for a page of balances or 1 for one of entry counts, and the offset among those pages.
+// locateRecord returns the array of the record's page, and the page's offset in it. No proof has pages
+// of RecordArray, so they all count as its first.
 func (l RecordLayout) locateRecord(record []byte) (array, offset uint32) {
-	pageIndex := binary.BigEndian.Uint32(record) >> (l.pageShift & 31)
-	if pageIndex >= FirstCountPage {
-		array = 1
+	if array, offset = LocatePage(binary.BigEndian.Uint32(record) >> (l.pageShift & 31)); array == RecordArray {
+		offset = 0
 	}
-	return array, pageIndex - array*FirstCountPage
+	return array, offset
 }
 
 // computeRangeShift returns the logarithm of the pages per range, which the highest offset in records determines.
@@ -54,15 +54,15 @@ func (l RecordLayout) computeRangeShift(records []byte) uint {
 }
 
 // findRange returns the number of the range of record. The numbers ascend with the page indexes.
-func (l RecordLayout) findRange(record []byte, rangeShift uint) uint8 {
+func (l RecordLayout) findRange(record []byte, rangeShift uint) uint32 {
 	array, offset := l.locateRecord(record)
-	return uint8(array<<rangeBits | offset>>(rangeShift&31))
+	return (array<<rangeBits | offset>>(rangeShift&31)) % (ArrayCount << rangeBits)
 }
 
 // SortDeltas returns a copy of deltas in ascending ranges. The records of one range keep their order.
 func SortDeltas(deltas []byte) []byte {
 	rangeShift := DeltaRecords.computeRangeShift(deltas)
-	var offsets [2<<rangeBits + 1]int
+	var offsets [ArrayCount<<rangeBits + 1]int
 	for start := 0; start < len(deltas); start += DeltaBytes {
 		offsets[int(DeltaRecords.findRange(deltas[start:], rangeShift))+1] += DeltaBytes
 	}
@@ -91,7 +91,7 @@ func (l RecordLayout) BuildDirectory(records []byte) (directory Directory) {
 		}
 		array, offset := l.locateRecord(records)
 		hash := sha256.Sum256(records[:end])
-		directory = binary.BigEndian.AppendUint32(directory, array*FirstCountPage+offset>>rangeShift<<rangeShift)
+		directory = binary.BigEndian.AppendUint32(directory, FirstPages[array]+offset>>rangeShift<<rangeShift)
 		directory = append(binary.BigEndian.AppendUint32(directory, uint32(end)), hash[:]...)
 		records = records[end:]
 	}
@@ -104,13 +104,27 @@ type part struct {
 	hash              types.Hash
 }
 
+func (d Directory) hasArray(expected uint32) bool {
+	for ; len(d) >= directoryEntryBytes; d = d[directoryEntryBytes:] {
+		if array, _ := LocatePage(binary.BigEndian.Uint32(d)); array == expected {
+			return true
+		}
+	}
+	return false
+}
+
 // selectParts returns the parts that can have records of the ascending pageIndexes.
 func (d Directory) selectParts(pageIndexes []uint32) (parts []part) {
+	if !d.hasArray(ReservedArray) {
+		start, end := PageSubset{Indexes: pageIndexes}.locateReservedPages()
+		pageIndexes = slices.Concat(pageIndexes[:start/PageBytes], pageIndexes[end/PageBytes:])
+	}
 	for offset := 0; len(d) >= directoryEntryBytes; d = d[directoryEntryBytes:] {
 		entry := part{offset: offset, sizeBytes: int(binary.BigEndian.Uint32(d[4:])), hash: types.Hash(d[8:])}
 		position, _ := slices.BinarySearch(pageIndexes, binary.BigEndian.Uint32(d))
 		next := d[directoryEntryBytes:]
-		if position < len(pageIndexes) && (len(next) == 0 || pageIndexes[position] < binary.BigEndian.Uint32(next)) {
+		array, _ := LocatePage(binary.BigEndian.Uint32(d))
+		if array != RecordArray && position < len(pageIndexes) && (len(next) == 0 || pageIndexes[position] < binary.BigEndian.Uint32(next)) {
 			parts = append(parts, entry)
 		}
 		offset += entry.sizeBytes

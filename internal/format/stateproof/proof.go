@@ -22,7 +22,7 @@ type BalanceProof struct {
 	// Stripes has the page hashes of each stripe that covers one of Pages. Under Rules.HasSectionParts, each
 	// of Deltas and Stripes is an excerpt for Pages.
 	Deltas, Stripes [StripeCount][]byte
-	// Pages concatenates the pages of ListPageIndexes.
+	// Pages concatenates the pages of ListPageIndexes, without those of ReservedArray if they are all zero.
 	Pages []byte
 }
 
@@ -62,9 +62,9 @@ func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelecto
 	}
 	selections := make([]Selection, len(selectors))
 	for index, selector := range selectors {
-		selections[index] = SelectValues(selector, r.layoutsByMember[selector.Member])
+		selections[index] = SelectValues(selector, r.layoutsByMember[selector.Member], r.indexesByMember[selector.Member])
 	}
-	pages := PageSubset{ListPageIndexes(selections...), p.Pages}
+	pages := expandPages(ListPageIndexes(selections...), p.Pages)
 	deltas, err := p.verifyPages(m, pages)
 	if err != nil {
 		return nil, err
@@ -143,16 +143,43 @@ func (b *ProvenBalances) rewindPages(height uint64) PageSubset {
 }
 
 // ComputeAmounts returns the balances after the block at height, which must be in the range of b.
-// They are those of the selected accounts that exist at LastHeight, by ascending number.
+// They are those of the selected accounts that exist at LastHeight, by ascending number, and include the reserved amounts.
 func (b *ProvenBalances) ComputeAmounts(height uint64) []uint64 {
 	if b.deposit != nil {
 		return []uint64{*b.deposit}
 	}
-	pages, amounts := b.rewindPages(height), make([]uint64, len(b.selection.balanceIndexes))
+	pages := b.rewindPages(height)
+	amounts := b.listReserved(pages)
 	for offset, index := range b.selection.balanceIndexes {
+		amounts[offset] += pages.getValue(index)
+	}
+	return amounts
+}
+
+// ComputeReserved returns the part of each of ComputeAmounts that open holds have reserved.
+func (b *ProvenBalances) ComputeReserved(height uint64) []uint64 {
+	if b.deposit != nil {
+		return []uint64{0}
+	}
+	return b.listReserved(b.rewindPages(height))
+}
+
+func (b *ProvenBalances) listReserved(pages PageSubset) []uint64 {
+	amounts := make([]uint64, len(b.selection.balanceIndexes))
+	for offset, index := range b.selection.reservedIndexes {
 		amounts[offset] = pages.getValue(index)
 	}
 	return amounts
+}
+
+// CountEvents returns the events of the selector's member, in all its accounts, through height, which must be in the range of b.
+// An event is the first outcome of an open payment, a later outcome or a settled message. It counts once for each side.
+func (b *ProvenBalances) CountEvents(height uint64) (eventCount uint64) {
+	pages := b.rewindPages(height)
+	for _, index := range b.selection.eventIndexes {
+		eventCount += pages.getValue(index)
+	}
+	return eventCount
 }
 
 // CountEntries returns how often the blocks through height, which must be in the range of b, have debited or credited

@@ -1,16 +1,10 @@
 package gridlock
 
 import (
-	"encoding/csv"
-	"encoding/json"
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -83,33 +77,20 @@ func TestResolveMatchesAnExhaustiveSearch(t *testing.T) {
 }
 
 func TestResolveGivesThePublishedResultOfProjectUbin(t *testing.T) {
-	directory := os.Getenv("MARROW_VECTORS_DIR")
-	if directory == "" {
-		t.Skip("MARROW_VECTORS_DIR is unset")
-	}
-	readVector := func(suffix string) []byte {
-		return testnet.Must(os.ReadFile(filepath.Join(directory, "ubin", "ubin-4-banks-5000-"+suffix)))
-	}
-	var expected struct {
-		OpeningBalances []uint64 `json:"opening_balances"`
-		FinalBalances   []uint64 `json:"expected_final_balances"`
-		SettledCounts   []int    `json:"expected_settled_count_by_payer"`
-	}
-	testnet.Must(0, json.Unmarshal(readVector("expected.json"), &expected))
+	expected := testnet.ReadUbinVector(t)
 	var accounts []Account
 	for _, balance := range expected.OpeningBalances {
 		accounts = append(accounts, Account{Balance: balance})
 	}
-	for _, row := range testnet.Must(csv.NewReader(strings.NewReader(string(readVector("payments.csv")))).ReadAll())[1:] {
-		parseColumn := func(column int) uint64 { return testnet.Must(strconv.ParseUint(row[column], 10, 64)) }
-		payer := &accounts[parseColumn(0)]
-		payer.Queue = append(payer.Queue, Payment{Payee: uint32(parseColumn(1)), Amount: parseColumn(2)})
+	for _, payment := range expected.Payments {
+		payer := &accounts[payment.Payer]
+		payer.Queue = append(payer.Queue, Payment{Payee: uint32(payment.Payee), Amount: payment.Amount})
 	}
 	counts := Resolve(accounts)
 	balances := computeBalances(accounts, counts)
 	isEqual := func(actual *big.Int, expected uint64) bool { return actual.IsUint64() && actual.Uint64() == expected }
 	if len(counts) != 4 || !slices.Equal(counts, expected.SettledCounts) || !slices.EqualFunc(balances, expected.FinalBalances, isEqual) {
-		t.Fatalf("the counts are %v and the balances %v, expected %+v", counts, balances, expected)
+		t.Fatalf("the counts are %v and the balances %v, expected %v and %v", counts, balances, expected.SettledCounts, expected.FinalBalances)
 	}
 }
 
