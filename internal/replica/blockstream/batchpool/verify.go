@@ -44,6 +44,9 @@ func (p *Pool) ConcludeVerification(done func()) {
 	p.verifyNext()
 }
 
+// CountUnverifiedBytes returns the size of the batches that wait for the verifier.
+func (p *Pool) CountUnverifiedBytes() int { return p.verification.queuedBytes }
+
 // GetBusyDuration returns for how long verification has not caught up with the arriving
 // batches. It is safe on any goroutine.
 func (p *Pool) GetBusyDuration() time.Duration {

@@ -170,10 +170,18 @@ func (p *Pipeline) orderIfReady() {
 		awaitsReports := current.availability.IsAwaitingReports() && p.ctx.Elapsed() < current.firstReportDeadline
 		current.isSealed = isLast && !awaitsReports
 		if p.orderBatches(current, !isLast); current.isSealed {
+			p.logSeal(current)
 			p.sendHandover(p.getReception(p.turn.View))
 			current.builder.Finish()
 		}
 	})
+}
+
+// logSeal tells what the block omits, and which limit has kept it out.
+func (p *Pipeline) logSeal(current *production) {
+	p.ctx.Logger.Debug("sealed block", "view", p.turn.View, "delay", p.ctx.Elapsed()-p.turn.SealAt, "batch_count", current.batchCount,
+		"verified_waiting_bytes", current.waitingBytes, "unverified_bytes", p.batches.CountUnverifiedBytes(),
+		"unreported_batch_count", current.availability.openCount, "executing_bytes", current.executingBytes)
 }
 
 // orderBatches publishes a part with the verified batches that the limits admit.
