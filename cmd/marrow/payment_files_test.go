@@ -82,7 +82,7 @@ func TestPublicSamplesPayOnceOrNameTheirCause(t *testing.T) {
 		"pain.001-goldman-ach":                 {"USD", pain03, "[]", `CtrlSum "510.24", but its amounts add up to 123.00`},
 		"pain.001-iso20022js-multiple-batches": {"EUR", pain03, "[]", `NbOfTxs "1", but contains 2 payments`},
 		"pain.001-swiss-specimen":              {"CHF", pain03, "[]", "EqvtAmt is not supported"},
-		"pacs.008-prowide-v07":                 {"EUR", "", "[]", "unsupported message"},
+		"pacs.008-prowide-v07":                 {"USD", "", "[]", `CtrlSum "10000", but its amounts add up to 5000`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1)

@@ -87,7 +87,7 @@ func Read(source io.Reader, options Options) (*File, error) {
 		return nil, errors.New("the file is empty")
 	}
 	if IsMessage(input) {
-		return readMessage(input, options)
+		return readMessage(iso20022.Read, io.Reader(input), options)
 	}
 	var remainder io.Reader = input
 	if file, isFile := source.(fs.File); isFile {

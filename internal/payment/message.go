@@ -1,12 +1,9 @@
 package payment
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,8 +14,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var byteOrderMarks = [][]byte{[]byte("\ufeff"), {0xff, 0xfe}, {0xfe, 0xff}}
-
 // messageConverter converts the payments of one message to transfers.
 type messageConverter struct {
 	Options
@@ -27,18 +22,20 @@ type messageConverter struct {
 	firstCurrency string
 }
 
-func readMessage(input *bufio.Reader, options Options) (*File, error) {
+// ParseMessage is Read for an ISO 20022 message in memory. It is several times faster for a small one.
+func ParseMessage(data []byte, options Options) (*File, error) {
+	return readMessage(iso20022.Parse, data, options)
+}
+
+func readMessage[Input any](read func(Input, func(*iso20022.Payment)) (*iso20022.Message, error), input Input, options Options) (*File, error) {
 	if options.Encoding != nil || options.DecimalSeparator == "," || options.AmountUnit == table.UnitMinor ||
 		options.Sheet != "" {
 		return nil, errors.New("the file is XML, to which --encoding, --decimal-separator, --amount-unit and " +
 			"--sheet do not apply")
 	}
-	prefix, _ := input.Peek(input.Buffered()) // Buffered bytes cannot fail.
-	hasByteOrderMark := slices.ContainsFunc(byteOrderMarks,
-		func(mark []byte) bool { return bytes.HasPrefix(prefix, mark) })
 	f, problems := new(File), table.RowErrors{IsMessage: true}
 	converter := &messageConverter{Options: options, file: f}
-	message, err := iso20022.Read(table.DecodeText(input, nil), hasByteOrderMark, func(payment *iso20022.Payment) {
+	message, err := read(input, func(payment *iso20022.Payment) {
 		transfer, err := converter.convertPayment(payment)
 		f.Transfers, f.RowNumbers = append(f.Transfers, transfer), append(f.RowNumbers, len(f.Transfers)+1)
 		f.Details = append(f.Details, payment.Details)
@@ -57,6 +54,15 @@ func readMessage(input *bufio.Reader, options Options) (*File, error) {
 	return f, options.CheckTotal(f.Transfers)
 }
 
+// isAcceptedInstantPayment reports whether payment is due at once, whatever its IntrBkSttlmDt. That is a business day,
+// which can be tomorrow or, on a weekend, Monday.
+func (c *messageConverter) isAcceptedInstantPayment(payment *iso20022.Payment) bool {
+	const maxClockOffset = time.Minute
+	summary := iso20022.PaymentSummary{AcceptanceText: payment.AcceptanceText}
+	acceptanceTime, err := summary.ParseAcceptanceTime()
+	return payment.IsInterbank && payment.IsInstant && err == nil && acceptanceTime.Before(c.Now.Add(maxClockOffset))
+}
+
 func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Transfer, error) {
 	var currencyErr, dateErr error
 	for _, code := range payment.Currencies {
@@ -65,7 +71,7 @@ func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Tran
 			c.file.IsUnpayable = true
 		}
 	}
-	if payment.NotBefore.After(c.Now) {
+	if payment.NotBefore.After(c.Now) && !c.isAcceptedInstantPayment(payment) {
 		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: "+
 			"run the file then", payment.NotBefore.Format(time.RFC3339))
 	}

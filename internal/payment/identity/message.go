@@ -49,9 +49,7 @@ func DeriveIdentity(payment *iso20022.Payment, amount uint64) (Identity, error) 
 	references := payment.RemovePlaceholders()
 	messageHash := formatHash(shortHashBytes, norm.NFC.String(payment.MessageID), payment.CreationText)
 	i := Identity{Memo: formatTag(payment, references) + messageSeparator + messageHash}
-	for _, text := range []*string{&references.EndToEndID, &references.TransactionID, &references.InstructionID} {
-		*text = norm.NFC.String(*text)
-	}
+	references = normalizeReferences(references)
 	if i.ID = selectID(payment, references); i.ID == "" {
 		return i, errNoReference
 	}
@@ -66,6 +64,21 @@ func DeriveIdentity(payment *iso20022.Payment, amount uint64) (Identity, error) 
 	debtor := payment.Debtor.FormatBareAccount()
 	i.SecondaryIDs[1] = formatDigest("content", reference, debtor, creditor, amountText, formatDay(payment))
 	return i, cmp.Or(CheckIntact(i.ID), types.ValidateID(i.ID))
+}
+
+// DeriveOriginalID returns the ID or the secondary ID of the payment that action refers to, if action repeats the
+// references of its message. It returns "" if action has none. It never falls back to a weaker reference, under
+// which the payer can have sent another payment.
+func DeriveOriginalID(action *iso20022.Action) string {
+	original := &iso20022.Payment{IsInterbank: true, MessageID: action.OriginalMessageID}
+	return selectID(original, normalizeReferences(action.RemovePlaceholders()))
+}
+
+func normalizeReferences(references iso20022.References) iso20022.References {
+	for _, text := range []*string{&references.EndToEndID, &references.TransactionID, &references.InstructionID} {
+		*text = norm.NFC.String(*text)
+	}
+	return references
 }
 
 func selectID(payment *iso20022.Payment, references iso20022.References) string {

@@ -39,7 +39,7 @@ func buildDetailPaths() []string {
 		%Agt/FinInstnId/ClrSysMmbId/MmbId %Agt/FinInstnId/LEI %Agt/FinInstnId/Nm %Agt/FinInstnId/Othr/Id %Agt/BrnchId/Id`
 	paths := make([]string, creditorCodeBase)
 	copy(paths[1:], strings.Fields(`MsgId PmtInfId PmtId/InstrId PmtId/EndToEndId PmtId/UETR PmtId/TxId
-		RmtInf/Ustrd RmtInf/Strd/RfrdDocInf/Nb RmtInf/Strd/CdtrRefInf/Ref RmtInf/Strd/AddtlRmtInf`))
+		RmtInf/Ustrd RmtInf/Strd/RfrdDocInf/Nb RmtInf/Strd/CdtrRefInf/Ref RmtInf/Strd/AddtlRmtInf AccptncDtTm`))
 	copy(paths[debtorCodeBase:], strings.Fields(strings.ReplaceAll(partyPaths, "%", "Dbtr")))
 	return append(paths, strings.Fields(strings.ReplaceAll(partyPaths, "%", "Cdtr"))...)
 }
@@ -75,10 +75,13 @@ func DecodeDetails(plaintext []byte) (Details, error) {
 	return details, nil
 }
 
+func (d Details) getReferences() References {
+	return References{d["PmtId/InstrId"], d["PmtId/EndToEndId"], d["PmtId/TxId"], d["PmtId/UETR"]}
+}
+
 // HasReference reports whether reference is one of the payment's own, in any Unicode normalization.
 func (d Details) HasReference(reference string) bool {
-	r := References{InstructionID: d["PmtId/InstrId"], EndToEndID: d["PmtId/EndToEndId"],
-		TransactionID: d["PmtId/TxId"], UETR: d["PmtId/UETR"]}.RemovePlaceholders()
+	r := d.getReferences().RemovePlaceholders()
 	return slices.ContainsFunc([]string{r.InstructionID, r.EndToEndID, r.TransactionID, r.UETR}, func(own string) bool {
 		return own != "" && norm.NFC.String(own) == norm.NFC.String(reference)
 	})

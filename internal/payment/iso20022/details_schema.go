@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 )
 
-// Limits of the camt.053 schema.
+// Limits of the schemas.
 const (
 	maxTextCharacters       = 140
 	maxAdditionalCharacters = 500
@@ -23,7 +23,7 @@ var (
 	countryPattern = regexp.MustCompile(`^[A-Z]{2}$`)
 )
 
-// detailsWriter writes details as camt.053 elements. Its output is valid for any details.
+// detailsWriter writes details as elements of the versions of 2019. Its output is valid for any details.
 type detailsWriter struct {
 	bytes.Buffer
 	details Details
@@ -132,24 +132,62 @@ func (p pathPrefix) newList(element string, maxCharacters, maxCount int) schemaN
 	return newRepeatedText(element, string(p)+element, maxCharacters, maxCount)
 }
 
-// writeTransactionDetails writes the children of TxDtls from Refs to RmtInf.
-var writeTransactionDetails = buildTransactionSchema()
+var (
+	// writeTransactionDetails writes the children of TxDtls from Refs to RmtInf.
+	writeTransactionDetails = buildTransactionSchema()
+	writeRemittance         = buildRemittanceSchema()
+	// writeTransferParties writes the children of CdtTrfTxInf from UltmtDbtr to UltmtCdtr.
+	writeTransferParties     = buildTransferPartiesSchema("")
+	writeOriginalTransaction = newSequence("OrgnlTxRef", writeRemittance, buildTransferPartiesSchema("/Pty"))
+)
 
 func buildTransactionSchema() schemaNode {
-	const root, id, remittance pathPrefix = "", "PmtId/", "RmtInf/"
+	const root, id pathPrefix = "", "PmtId/"
+	debtor, creditor := buildPartySchema("Dbtr", "/Pty"), buildPartySchema("Cdtr", "/Pty")
 	return newSequence("",
 		newSequence("Refs", root.newText("MsgId", 35), root.newText("PmtInfId", 35), id.newText("InstrId", 35),
 			id.newText("EndToEndId", 35), id.newCode("UETR", 36, uetrPattern), id.newText("TxId", 35)),
-		newSequence("RltdPties", buildPartySchema("Dbtr"), buildPartySchema("Cdtr")),
+		newSequence("RltdPties", debtor.party, debtor.account, debtor.ultimate, creditor.party, creditor.account, creditor.ultimate),
 		newSequence("RltdAgts", buildAgentSchema("DbtrAgt"), buildAgentSchema("CdtrAgt")),
-		newSequence("RmtInf",
-			remittance.newList("Ustrd", maxTextCharacters, math.MaxInt),
-			remittance.newList("Strd/RfrdDocInf/Nb", 35, math.MaxInt),
-			remittance.newList("Strd/CdtrRefInf/Ref", 35, math.MaxInt),
-			remittance.newList("Strd/AddtlRmtInf", maxTextCharacters, math.MaxInt)))
+		writeRemittance)
 }
 
-func buildPartySchema(role string) schemaNode {
+func buildRemittanceSchema() schemaNode {
+	const remittance pathPrefix = "RmtInf/"
+	return newSequence("RmtInf",
+		remittance.newList("Ustrd", maxTextCharacters, math.MaxInt),
+		remittance.newList("Strd/RfrdDocInf/Nb", 35, math.MaxInt),
+		remittance.newList("Strd/CdtrRefInf/Ref", 35, math.MaxInt),
+		remittance.newList("Strd/AddtlRmtInf", maxTextCharacters, math.MaxInt))
+}
+
+// buildTransferPartiesSchema always writes both parties and their banks, which a pacs.008 requires.
+func buildTransferPartiesSchema(partySuffix string) schemaNode {
+	debtor, creditor := buildPartySchema("Dbtr", partySuffix), buildPartySchema("Cdtr", partySuffix)
+	requireParty := func(role string, party schemaNode) schemaNode {
+		return newChoice(party, newPlaceholder(role+partySuffix+"/Nm"))
+	}
+	requireAgent := func(element string) schemaNode {
+		return newChoice(buildAgentSchema(element), newPlaceholder(element+"/FinInstnId/Othr/Id"))
+	}
+	return newSequence("", debtor.ultimate, requireParty("Dbtr", debtor.party), debtor.account, requireAgent("DbtrAgt"),
+		requireAgent("CdtrAgt"), requireParty("Cdtr", creditor.party), creditor.account, creditor.ultimate)
+}
+
+// newPlaceholder returns an element with the text NotProvided.
+func newPlaceholder(element string) schemaNode {
+	start, end := formatTags(element)
+	return func(w *detailsWriter) bool {
+		w.writeText(start, NotProvided, end)
+		return true
+	}
+}
+
+// partySchema has the elements of one side of a payment, whose order differs between the messages.
+type partySchema struct{ party, account, ultimate schemaNode }
+
+// buildPartySchema puts a party's name and address into the element role+partySuffix.
+func buildPartySchema(role, partySuffix string) partySchema {
 	address, account := pathPrefix(role+"/PstlAdr/"), pathPrefix(role+"Acct/")
 	other := account + "Id/Othr/"
 	number := other.newText("Id", maxAccountIDCharacters)
@@ -158,8 +196,8 @@ func buildPartySchema(role string) schemaNode {
 		w.writeText("<Id><Othr><Id>", NotProvided, "</Id></Othr></Id>")
 		return false // An account with neither an Id nor a proxy is omitted.
 	}
-	return newSequence("",
-		newSequence(role+"/Pty", newText("Nm", role+"/Nm", maxTextCharacters, nil),
+	return partySchema{
+		newSequence(role+partySuffix, newText("Nm", role+"/Nm", maxTextCharacters, nil),
 			newSequence("PstlAdr", address.newText("StrtNm", 70), address.newText("BldgNb", 16),
 				address.newText("PstCd", 16), address.newText("TwnNm", 35), address.newCode("Ctry", 2, countryPattern),
 				address.newList("AdrLine", 70, 7))),
@@ -167,7 +205,8 @@ func buildPartySchema(role string) schemaNode {
 			newChoice(account.newCode("Id/IBAN", maxAccountIDCharacters, ibanPattern),
 				requireChild(number, newSequence("Id/Othr", number, scheme, other.newText("Issr", 35))), writeMissingID),
 			account.newText("Prxy/Id", 2048)),
-		newText("Ultmt"+role+"/Pty/Nm", "Ultmt"+role+"/Nm", maxTextCharacters, nil))
+		newText("Ultmt"+role+partySuffix+"/Nm", "Ultmt"+role+"/Nm", maxTextCharacters, nil),
+	}
 }
 
 func buildAgentSchema(element string) schemaNode {

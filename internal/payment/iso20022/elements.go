@@ -1,8 +1,8 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	batchElement   = "PmtInf"
-	paymentElement = "CdtTrfTxInf"
-	maxPathBytes   = 1 << 10
+	documentElement   = "Document"
+	currencyAttribute = "Ccy"
+	currencySuffix    = "/@" + currencyAttribute
+	batchElement      = "PmtInf"
+	paymentElement    = "CdtTrfTxInf"
+	maxPathBytes      = 1 << 10
 	// unsupportedKey is the key in fields of the path of the first element without a rule.
 	unsupportedKey = "@unsupported"
 )
@@ -23,9 +26,14 @@ const (
 var (
 	testServicePattern = regexp.MustCompile(`(?i)(^|[^a-z])test`)
 
-	errNoElement     = errors.New("the XML is not an ISO 20022 credit transfer")
 	errSecondMessage = errors.New("the file has a second message, or a payment outside Document: put each in its own file")
 )
+
+type missingElementError struct{ name string }
+
+func (e *missingElementError) Error() string {
+	return "the XML is not an ISO 20022 message: it has no element " + e.name
+}
 
 // fields maps the path of each element that pathRules marks as used to its text, and
 // PATH/@Ccy to its currency. The path omits GrpHdr.
@@ -45,9 +53,19 @@ func (f fields) checkPresent(paths ...string) error {
 	return nil
 }
 
-func (f fields) addText(path, text string) error {
+// getFirst returns the first text at paths that is not empty.
+func (f fields) getFirst(paths ...string) string {
+	for _, path := range paths {
+		if text := f[path]; text != "" {
+			return text
+		}
+	}
+	return ""
+}
+
+func (f fields) addText(path, text string, isRepeatable bool) error {
 	if previous, isPresent := f[path]; isPresent {
-		if !strings.HasPrefix(path, "RmtInf/") && !strings.HasSuffix(path, "/AdrLine") {
+		if !isRepeatable {
 			return fmt.Errorf("the element %s is repeated", path)
 		}
 		if len(previous) > details.MaxPlaintextBytes || strings.TrimSpace(text) == "" {
@@ -63,7 +81,8 @@ func (f fields) addText(path, text string) error {
 // elementReader collects fields from tokens. xml.Unmarshal would silently keep
 // the last of two amounts.
 type elementReader struct {
-	nextToken  func() (scannedToken, bool)
+	nextToken  func() token
+	rules      map[string]pathRule
 	lineNumber int
 	// path is that of the current element, with a leading slash.
 	path []byte
@@ -71,31 +90,67 @@ type elementReader struct {
 	isInformational bool
 }
 
-func (r *elementReader) readToken() (xml.Token, error) {
-	scanned, isValid := r.nextToken()
-	if !isValid {
-		return nil, io.EOF
+// parseElements calls read with a reader of data, and adds the line number to its error.
+func parseElements(data []byte, read func(*elementReader) error) error {
+	s := scannerPool.Get().(*scanner)
+	defer scannerPool.Put(s)
+	if len(data) > maxScannedBytes || !s.scanDocument(string(data)) {
+		return readElements(newTokenDecoder(bytes.NewReader(data)).decodeToken, read)
 	}
-	r.lineNumber = scanned.lineNumber
-	return scanned.token, scanned.err
+	index := -1
+	return readElements(func() token {
+		index = min(index+1, len(s.tokens)-1)
+		return s.tokens[index]
+	}, read)
 }
 
-// findElement skips the envelope up to the next element called name, and returns its namespace.
-func (r *elementReader) findElement(name string) (string, error) {
+func readElements(nextToken func() token, read func(*elementReader) error) error {
+	const typicalPathBytes = 64
+	r := &elementReader{nextToken: nextToken, rules: pathRules, path: make([]byte, 0, typicalPathBytes)}
+	if err := read(r); err != nil {
+		return fmt.Errorf("line %d: %w", r.lineNumber, err)
+	}
+	return nil
+}
+
+func (r *elementReader) readToken() token {
+	next := r.nextToken()
+	r.lineNumber = next.lineNumber
+	return next
+}
+
+// findElement skips the envelope up to the next element called name, and returns its start tag.
+func (r *elementReader) findElement(name string) (token, error) {
 	for {
-		token, err := r.readToken()
-		if errors.Is(err, io.EOF) {
-			return "", fmt.Errorf("%w: it has no element %s", errNoElement, name)
-		}
-		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
-			return start.Name.Space, nil
-		} else if ok {
-			err = r.checkEnvelopeElement(start.Name.Local)
-		}
-		if err != nil {
-			return "", err
+		switch next := r.readToken(); {
+		case errors.Is(next.err, io.EOF):
+			return next, &missingElementError{name}
+		case next.err != nil || (next.kind == tokenStart && next.text == name):
+			return next, next.err
+		case next.kind == tokenStart:
+			if err := r.checkEnvelopeElement(next.text); err != nil {
+				return next, err
+			}
 		}
 	}
+}
+
+// readMessageType reads up to the start tag of Document.
+func (r *elementReader) readMessageType() (messageType, error) {
+	start, err := r.findElement(documentElement)
+	if err != nil {
+		return messageType{}, err
+	}
+	return parseNamespace(start.values[0])
+}
+
+// checkEnd reads the input after the root element.
+func (r *elementReader) checkEnd() error {
+	_, err := r.findElement(documentElement)
+	if _, isAtEnd := errors.AsType[*missingElementError](err); isAtEnd {
+		return nil
+	}
+	return cmp.Or(err, errSecondMessage)
 }
 
 // checkEnvelopeElement refuses a payment outside the message, and a header that marks the message as a test or
@@ -106,8 +161,8 @@ func (r *elementReader) checkEnvelopeElement(name string) error {
 	} else if name != "CpyDplct" && name != "BizSvc" && name != "TstCode" {
 		return nil
 	}
-	text, err := r.readContent(func(xml.StartElement) error { return fmt.Errorf("the element %s has a child", name) })
-	switch code := strings.TrimSpace(string(text)); {
+	text, err := r.readContent(func(token) error { return fmt.Errorf("the element %s has a child", name) })
+	switch code := strings.TrimSpace(text); {
 	case err != nil:
 		return err
 	case name == "CpyDplct" && code != "DUPL":
@@ -121,20 +176,21 @@ func (r *elementReader) checkEnvelopeElement(name string) error {
 // readFields reads to the end of the current element. At each child called
 // childName it calls readChild, which must consume the child, with the fields so far.
 func (r *elementReader) readFields(childName string, readChild func(fields) error) (fields, error) {
-	values, hasChild := fields{}, false
-	_, err := r.readContent(func(start xml.StartElement) (err error) {
+	const typicalFieldCount = 48
+	values, hasChild := make(fields, typicalFieldCount), false
+	_, err := r.readContent(func(start token) (err error) {
 		fieldCount := len(values)
-		switch start.Name.Local {
+		switch start.text {
 		case childName:
 			hasChild = true
 			err = readChild(values)
 		case "GrpHdr":
-			_, err = r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
+			_, err = r.readContent(func(child token) error { return r.readField(values, child) })
 		default:
 			err = r.readField(values, start)
 		}
 		if err == nil && hasChild && len(values) > fieldCount && !values.hasElement(unsupportedKey) {
-			return fmt.Errorf("the element %s follows the payments that it applies to", start.Name.Local)
+			return fmt.Errorf("the element %s follows the payments that it applies to", start.text)
 		}
 		return err
 	})
@@ -142,44 +198,46 @@ func (r *elementReader) readFields(childName string, readChild func(fields) erro
 }
 
 // readField adds the element that start opens, and its descendants, to values.
-func (r *elementReader) readField(values fields, start xml.StartElement) error {
+func (r *elementReader) readField(values fields, start token) error {
 	parentLength, isParentInformational := len(r.path), r.isInformational
-	r.path = append(append(r.path, '/'), start.Name.Local...)
+	r.path = append(append(r.path, '/'), start.text...)
 	defer func() { r.path, r.isInformational = r.path[:parentLength], isParentInformational }()
-	if start.Name.Local == paymentElement || len(r.path) > maxPathBytes {
+	if start.text == paymentElement || len(r.path) > maxPathBytes {
 		return fmt.Errorf("unexpected element %.100s", r.path[1:])
 	}
-	rule, hasRule := pathRules[string(r.path[1:])]
+	rule, hasRule := r.rules[string(r.path[1:])]
 	r.isInformational = r.isInformational || rule.isInformational
 	if !hasRule && !r.isInformational && !values.hasElement(unsupportedKey) {
 		values[unsupportedKey] = string(r.path[1:])
 	}
-	text, err := r.readContent(func(child xml.StartElement) error { return r.readField(values, child) })
+	text, err := r.readContent(func(child token) error { return r.readField(values, child) })
 	values.addIdentifyingText(r.path[1:], text)
 	path := rule.path
 	if err != nil || path == "" {
 		return err
 	}
-	for _, attribute := range start.Attr {
-		if attribute.Name.Local == "Ccy" {
-			err = errors.Join(err, values.addText(path+"/@Ccy", attribute.Value))
-		}
+	for _, currency := range start.values {
+		err = errors.Join(err, values.addText(path+currencySuffix, currency, rule.isRepeatable))
 	}
-	return errors.Join(err, values.addText(path, string(text)))
+	return errors.Join(err, values.addText(path, text, rule.isRepeatable))
 }
 
 // readContent reads to the end of the current element, and returns its text.
-func (r *elementReader) readContent(readChild func(xml.StartElement) error) (text []byte, err error) {
+func (r *elementReader) readContent(readChild func(token) error) (text string, err error) {
+	var continuation []byte
 	for err == nil {
-		var token xml.Token
-		switch token, err = r.readToken(); token := token.(type) {
-		case xml.StartElement:
-			err = readChild(token)
-		case xml.CharData:
-			text = append(text, token...)
-		case xml.EndElement:
-			return text, nil
+		switch next := r.readToken(); {
+		case next.kind == tokenStart:
+			err = readChild(next)
+		case next.kind == tokenText && text == "":
+			text = next.text
+		case next.kind == tokenText:
+			continuation = append(continuation, next.text...)
+		case next.kind == tokenEnd:
+			return text + string(continuation), nil
+		default:
+			err = next.err
 		}
 	}
-	return nil, err
+	return "", err
 }

@@ -22,15 +22,15 @@ var (
 )
 
 // addIdentifyingText adds the text of the element at path to the digest of its ancestor in identifyingElements, if any.
-func (f fields) addIdentifyingText(path, text []byte) {
-	if text = bytes.TrimSpace(text); len(text) == 0 {
+func (f fields) addIdentifyingText(path []byte, text string) {
+	if text = strings.TrimSpace(text); text == "" {
 		return
 	}
 	ancestor, _, _ := bytes.Cut(path, []byte("/"))
 	hasPrefix := func(prefix string) bool { return bytes.HasPrefix(path, []byte(prefix)) }
 	if slices.Contains(identifyingElements, string(ancestor)) && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
 		key := digestKeyPrefix + string(ancestor)
-		f[key] = hashTexts(f[key], string(path), string(text))
+		f[key] = hashTexts(f[key], string(path), text)
 	}
 }
 

@@ -21,7 +21,7 @@ func TestInheritedDetailsAreBounded(t *testing.T) {
 	message := `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn><PmtInf><Dbtr><PstlAdr>` + address +
 		"</PstlAdr></Dbtr>" + strings.Repeat("<CdtTrfTxInf/>", paymentCount) + "</PmtInf></CstmrCdtTrfInitn></Document>"
 	detailsBytes := 0
-	_, err := Read(strings.NewReader(message), false, func(payment *Payment) { detailsBytes += len(payment.Details) })
+	_, err := Read(strings.NewReader(message), func(payment *Payment) { detailsBytes += len(payment.Details) })
 	if err == nil || !strings.Contains(err.Error(), "repeat more than 64 MiB") || detailsBytes > 80<<20 {
 		t.Errorf("error is %v after %d bytes of details, expected a refusal within 80 MiB", err, detailsBytes)
 	}

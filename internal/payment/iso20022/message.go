@@ -1,10 +1,10 @@
-// Package iso20022 reads credit transfers (pain.001 and pacs.008), and writes
-// status reports (pain.002 and pacs.002) and statements (camt.053). It streams.
+// Package iso20022 reads and writes the messages of credit transfers: payments, their statuses, returns and recalls,
+// and statements. It streams, and has no network code.
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -17,35 +17,21 @@ import (
 	"marlowe.example/marrow/internal/base/prefetch"
 )
 
-// definition describes one supported version of a credit transfer message.
-type definition struct {
-	rootElement, reportName string
-	// isInterbank is set if payments are not grouped in PmtInf batches.
-	isInterbank bool
-	hasUETR     bool
-}
+func (t messageType) isInterbank() bool { return t.Kind == KindCreditTransfer }
 
-var (
-	definitions = map[string]definition{
-		"pain.001.001.03": {rootElement: "CstmrCdtTrfInitn", reportName: "pain.002.001.03"},
-		"pain.001.001.09": {rootElement: "CstmrCdtTrfInitn", reportName: "pain.002.001.10", hasUETR: true},
-		"pacs.008.001.08": {rootElement: "FIToFICstmrCdtTrf", reportName: "pacs.002.001.10", hasUETR: true, isInterbank: true},
-	}
-	// messageNamePattern also finds the name in the namespaces of national variants.
-	messageNamePattern = regexp.MustCompile(`[a-z]{4}\.\d{3}\.\d{3}\.\d{2}`)
-)
+// hasUETR reports whether a credit transfer is of the version of 2019 or a later one.
+func (t messageType) hasUETR() bool { return t.version >= 9 || (t.isInterbank() && t.version == 8) }
 
 // Message is what a status report quotes from a credit transfer message.
 type Message struct {
-	definition
-	// Name is the message's type and version, such as pain.001.001.09.
-	Name       string
-	id         string
-	batches    []batch
-	references []References
+	messageType
+	// ID is the MsgId.
+	ID       string
+	Payments []PaymentSummary
+	batches  []batch
 }
 
-// batch is a PmtInf element, with the payments references[start:end].
+// batch is a PmtInf element, with the payments Payments[start:end].
 type batch struct {
 	id         string
 	start, end int
@@ -71,50 +57,62 @@ type messageReader struct {
 // Read calls visit for each payment in input, which may have an envelope around
 // its one Document. If it has read all of input, it returns the message also
 // with an error, so that the caller can answer with a rejection.
-// isDecoded says that a byte-order mark has selected the encoding, which overrides the XML declaration (RFC 7303).
-func Read(input io.Reader, isDecoded bool, visit func(*Payment)) (*Message, error) {
+func Read(input io.Reader, visit func(*Payment)) (*Message, error) {
 	const batchTokens = 2048
-	nextToken, stop := prefetch.Pull(scanTokens(input, isDecoded), batchTokens)
+	pullToken, stop := prefetch.Pull(newTokenDecoder(input).yieldTokens, batchTokens)
 	defer stop()
-	r := &messageReader{elementReader: &elementReader{nextToken: nextToken}, visit: visit}
-	if err := r.readDocument(); err != nil {
-		return nil, fmt.Errorf("line %d: %w", r.lineNumber, err)
+	r := &messageReader{visit: visit}
+	return r.getResult(readElements(func() token {
+		if next, isValid := pullToken(); isValid {
+			return next
+		}
+		return token{err: io.EOF}
+	}, r.readDocument))
+}
+
+// Parse is Read for a message in memory. It is several times faster for a small one.
+func Parse(data []byte, visit func(*Payment)) (*Message, error) {
+	if len(data) > maxScannedBytes {
+		return Read(bytes.NewReader(data), visit)
+	}
+	r := &messageReader{visit: visit}
+	return r.getResult(parseElements(data, r.readDocument))
+}
+
+func (r *messageReader) getResult(readErr error) (*Message, error) {
+	if readErr != nil {
+		return nil, readErr
 	}
 	message := r.Message
 	return &message, r.controlErr
 }
 
-func (r *messageReader) readDocument() error {
-	namespace, err := r.findElement("Document")
-	if err != nil {
+func (r *messageReader) readDocument(elements *elementReader) (err error) {
+	r.elementReader = elements
+	if r.messageType, err = r.readMessageType(); err != nil {
 		return err
+	} else if !r.Kind.IsPayment() {
+		return fmt.Errorf("unsupported message %s: it refers to earlier payments, expected a pain.001 or a pacs.008", r.Name)
 	}
-	r.Name = messageNamePattern.FindString(namespace)
-	if r.definition = definitions[r.Name]; r.rootElement == "" {
-		return fmt.Errorf("unsupported message %.100q: expected the namespace of pain.001.001.03, pain.001.001.09 or pacs.008.001.08", namespace)
-	}
-	if _, err := r.findElement(r.rootElement); err != nil {
+	if _, err := r.findElement(kindSchemas[r.Kind].rootElement); err != nil {
 		return err
 	}
 	childName, readChild := batchElement, r.readBatch
-	if r.isInterbank {
+	if r.isInterbank() {
 		childName, readChild = paymentElement, r.readPayment
 	}
 	header, err := r.readFields(childName, readChild)
 	if err != nil {
 		return err
 	}
-	r.id = header["MsgId"]
+	r.ID = header["MsgId"]
 	r.controlErr = cmp.Or(header.checkPresent("MsgId", "NbOfTxs"), r.messageTotals.checkFields("GrpHdr", header),
 		r.controlErr, header.checkSupported())
-	if _, err = r.findElement("Document"); errors.Is(err, errNoElement) {
-		return nil
-	}
-	return cmp.Or(err, errSecondMessage)
+	return r.checkEnd()
 }
 
 func (r *messageReader) readBatch(groupHeader fields) error {
-	start := len(r.references)
+	start := len(r.Payments)
 	r.batchTotals = totals{}
 	// A batch has its own control values.
 	groupHeader = maps.Clone(groupHeader)
@@ -129,7 +127,7 @@ func (r *messageReader) readBatch(groupHeader fields) error {
 		return r.readPayment(inherited)
 	})
 	id := header["PmtInfId"]
-	r.batches = append(r.batches, batch{id: id, start: start, end: len(r.references)})
+	r.batches = append(r.batches, batch{id: id, start: start, end: len(r.Payments)})
 	r.controlErr = cmp.Or(r.controlErr, header.checkPresent("PmtInfId"),
 		r.batchTotals.checkFields(fmt.Sprintf("PmtInf %.35q", id), header), header.checkSupported())
 	return err
@@ -146,21 +144,18 @@ func (r *messageReader) readPayment(parent fields) error {
 			r.inheritedBytes += len(text)
 		}
 	}
-	if r.inheritedBytes > baseInheritedBytes+len(r.references)*inheritedBytesPerPayment {
+	if r.inheritedBytes > baseInheritedBytes+len(r.Payments)*inheritedBytesPerPayment {
 		return fmt.Errorf("the payments repeat more than %d MiB and %d bytes each of their headers' names, addresses "+
 			"and accounts: shorten those, or split the message", baseInheritedBytes>>20, inheritedBytesPerPayment)
 	}
-	payment := newPayment(r.definition, parent, own)
+	payment := newPayment(r.messageType, parent, own)
 	payment.LineNumber = lineNumber
-	amount := parseDecimal(payment.Amount)
-	for _, t := range []*totals{&r.messageTotals, &r.batchTotals} {
-		if t.count++; amount != nil {
-			t.sum.Add(&t.sum, amount)
-		}
+	if r.messageTotals.addAmount(payment.Amount); !r.isInterbank() {
+		r.batchTotals.addAmount(payment.Amount)
 	}
-	r.references = append(r.references, payment.References)
+	r.Payments = append(r.Payments, PaymentSummary{payment.References, payment.IsInstant, payment.AcceptanceText})
 	r.visit(payment)
-	if len(r.references) > MaxPayments {
+	if len(r.Payments) > MaxPayments {
 		return fmt.Errorf("the message has more than %d payments: split it", MaxPayments)
 	}
 	return nil
@@ -175,6 +170,14 @@ const (
 // MaxPayments bounds the payments of one message.
 const MaxPayments = 2_000_000
 
+// addAmount counts a payment. It sums text only if that is a decimal number.
+func (t *totals) addAmount(text string) {
+	t.count++
+	if amount := parseDecimal(text); amount != nil {
+		t.sum.Add(&t.sum, amount)
+	}
+}
+
 func (t *totals) checkFields(location string, header fields) error {
 	if text, isPresent := header["NbOfTxs"]; isPresent {
 		if count, err := strconv.Atoi(text); err != nil || count != t.count {
@@ -184,7 +187,7 @@ func (t *totals) checkFields(location string, header fields) error {
 	if t.count == 0 {
 		return fmt.Errorf("%s has no payment", location)
 	}
-	for _, path := range []string{"CtrlSum", "TtlIntrBkSttlmAmt"} {
+	for _, path := range []string{"CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"} {
 		text, isPresent := header[path]
 		if sum := parseDecimal(text); isPresent && (sum == nil || sum.Cmp(&t.sum) != 0) {
 			_, fraction, _ := strings.Cut(text, ".")

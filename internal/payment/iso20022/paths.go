@@ -34,12 +34,24 @@ func newPartyPaths(role, element string, agents ...agentPaths) partyPaths {
 	}
 }
 
+// listPaths returns the paths that parseParty reads.
+func (p *partyPaths) listPaths() []string {
+	paths := []string{p.iban, p.number, p.schemeCode, p.schemeName, p.issuer, p.proxy}
+	for _, a := range append([]agentPaths{p.bank}, p.agents...) {
+		paths = append(paths, a.element, a.bic, a.bicfi, a.systemCode, a.systemName, a.memberID, a.lei, a.otherID, a.branchID,
+			a.element+bankNameSuffix)
+	}
+	return paths
+}
+
 // pathRule says how an element is read. An element without a rule is refused, unless an ancestor is informational.
 type pathRule struct {
 	// path is set if the element's text is used. It lets a lookup by bytes allocate nothing.
 	path string
 	// isInformational is set if no unused descendant can change whether, whom or how much to pay.
 	isInformational bool
+	// isRepeatable is set if the texts of several such elements are joined.
+	isRepeatable bool
 }
 
 var (
@@ -48,6 +60,8 @@ var (
 	referencePaths = []string{"PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"}
 	datePaths      = []string{"ReqdExctnDt", "ReqdExctnDt/Dt", "ReqdExctnDt/DtTm", "IntrBkSttlmDt"}
 	namePaths      = []string{"Dbtr/Nm", "Cdtr/Nm", "UltmtDbtr/Nm", "UltmtCdtr/Nm"}
+	// overridablePaths may differ between a payment and its header.
+	overridablePaths = slices.Concat(namePaths, instrumentPaths)
 
 	// supportedCodes has the elements whose other values ask for a cheque, for settlement outside
 	// the network, or for a further authorization.
@@ -60,13 +74,13 @@ var (
 )
 
 func buildPathRules() map[string]pathRule {
-	used := slices.Concat(referencePaths, datePaths, namePaths, strings.Fields(`
+	used := slices.Concat(referencePaths, datePaths, overridablePaths, strings.Fields(`
 		MsgId CreDtTm PmtInfId NbOfTxs CtrlSum TtlIntrBkSttlmAmt PmtId/UETR Amt/InstdAmt IntrBkSttlmAmt
 		IntrmyAgt2 IntrmyAgt3 RmtInf/Ustrd RmtInf/Strd/CdtrRefInf/Ref RmtInf/Strd/RfrdDocInf/Nb`))
 	// In pacs.008, InstdAmt, XchgRate and ChrgsInf only explain how IntrBkSttlmAmt was computed.
 	informational := strings.Fields(`
 		InitgPty FwdgAgt BtchBookg PmtTpInf PoolgAdjstmntDt Dbtr Cdtr UltmtDbtr UltmtCdtr ChrgBr ChrgsAcct ChrgsAcctAgt
-		Purp RgltryRptg Tax RltdRmtInf RmtInf PmtId/ClrSysRef SttlmInf/ClrSys/Prtry SttlmPrty SttlmTmIndctn AccptncDtTm
+		Purp RgltryRptg Tax RltdRmtInf RmtInf PmtId/ClrSysRef SttlmInf/ClrSys/Prtry SttlmPrty SttlmTmIndctn PrvsInstgAgt PrvsInstgAgtAcct
 		InstdAmt XchgRate ChrgsInf PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3
 		PrvsInstgAgt3Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct`)
 	addInformational := func(prefix, suffixes string) {
@@ -78,11 +92,9 @@ func buildPathRules() map[string]pathRule {
 		used = append(used, supported.path)
 	}
 	for _, p := range []partyPaths{debtorPaths, creditorPaths} {
-		used = append(used, p.iban, p.number, p.schemeCode, p.schemeName, p.issuer, p.proxy, p.element+"Acct/Ccy")
+		used = append(append(used, p.listPaths()...), p.element+"Acct/Ccy")
 		addInformational(p.element+"Acct/", "Tp Nm Prxy")
 		for _, a := range append([]agentPaths{p.bank}, p.agents...) {
-			used = append(used, a.element, a.bic, a.bicfi, a.systemCode, a.systemName, a.memberID, a.lei, a.otherID, a.branchID)
-			used = append(used, a.element+bankNameSuffix)
 			addInformational(a.element+"/FinInstnId/", "PstlAdr Othr/SchmeNm Othr/Issr")
 			addInformational(a.element+"/BrnchId/", "LEI Nm PstlAdr")
 		}
@@ -97,10 +109,10 @@ func buildPathRules() map[string]pathRule {
 		}
 	}
 	for _, path := range used {
-		rules[path] = pathRule{path: path}
+		rules[path] = pathRule{path: path, isRepeatable: strings.HasPrefix(path, "RmtInf/") || strings.HasSuffix(path, "/AdrLine")}
 	}
 	for _, path := range informational {
-		rules[path] = pathRule{rules[path].path, true}
+		rules[path] = pathRule{path: rules[path].path, isInformational: true}
 	}
 	return rules
 }

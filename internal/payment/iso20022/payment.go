@@ -23,12 +23,12 @@ var uetrPattern = regexp.MustCompile(`^[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89a
 // IsUETR reports whether text has the form of a UETR.
 func IsUETR(text string) bool { return uetrPattern.MatchString(text) }
 
-// References are the content of a payment's PmtId. The XML tags are those of a status report.
+// References are the content of a payment's PmtId.
 type References struct {
-	InstructionID string `xml:"OrgnlInstrId,omitempty" json:"instr_id,omitzero"`
-	EndToEndID    string `xml:"OrgnlEndToEndId,omitempty" json:"end_to_end_id,omitzero"`
-	TransactionID string `xml:"OrgnlTxId,omitempty" json:"tx_id,omitzero"`
-	UETR          string `xml:"OrgnlUETR,omitempty" json:"uetr,omitzero"`
+	InstructionID string `json:"instr_id,omitzero"`
+	EndToEndID    string `json:"end_to_end_id,omitzero"`
+	TransactionID string `json:"tx_id,omitzero"`
+	UETR          string `json:"uetr,omitzero"`
 }
 
 // RemovePlaceholders returns r with "" for each reference that is NotProvided.
@@ -54,7 +54,10 @@ type Payment struct {
 	Debtor, Creditor Party
 	// IsInterbank is set if the message settles between the parties' banks.
 	IsInterbank bool
-	Remittance  string
+	// IsInstant and AcceptanceText are those of PaymentSummary.
+	IsInstant      bool
+	AcceptanceText string
+	Remittance     string
 	// Details are the encoded parties, references and remittance texts.
 	Details []byte
 	// Parties are the parties' accounts and names, and Dates the requested dates, as the message spells them.
@@ -70,11 +73,12 @@ type Payment struct {
 	Err error
 }
 
-func newPayment(d definition, parent, own fields) *Payment {
+func newPayment(d messageType, parent, own fields) *Payment {
+	instrument := cmp.Or(own.getFirst(instrumentPaths...), parent.getFirst(instrumentPaths...))
 	inheritanceErr := own.inheritFields(parent)
 	amountPath, otherAmountPath := "Amt/InstdAmt", "IntrBkSttlmAmt"
 	p := &Payment{References: References{InstructionID: own["PmtId/InstrId"], EndToEndID: own["PmtId/EndToEndId"]}}
-	if p.IsInterbank = d.isInterbank; d.isInterbank {
+	if p.IsInterbank = d.isInterbank(); p.IsInterbank {
 		amountPath, otherAmountPath, p.TransactionID = otherAmountPath, amountPath, own["PmtId/TxId"]
 	} else {
 		own.markUnsupported("PmtId/TxId")
@@ -83,12 +87,12 @@ func newPayment(d definition, parent, own fields) *Payment {
 	if !own.hasElement("IntrmyAgt1") {
 		own.markUnsupported("IntrmyAgt2", "IntrmyAgt3")
 	}
-	if d.hasUETR {
+	if d.hasUETR() {
 		p.UETR = own["PmtId/UETR"]
 	} else {
 		own.markUnsupported("PmtId/UETR")
 	}
-	p.Amount = own[amountPath]
+	p.Amount, p.IsInstant, p.AcceptanceText = own[amountPath], instrument == instantCode, own[acceptancePath]
 	p.Currencies = own.listValues(amountPath+"/@Ccy", "DbtrAcct/Ccy", "CdtrAcct/Ccy", "TtlIntrBkSttlmAmt/@Ccy")
 	var debtorErr, creditorErr error
 	p.Debtor, debtorErr = own.parseParty(&debtorPaths)
@@ -118,7 +122,7 @@ func (f fields) inheritFields(parent fields) error {
 			return fmt.Errorf("the element %s of a header exceeds the limit of %d bytes", path, maxInheritedBytes)
 		} else if !isPresent {
 			f[path] = text
-		} else if own != text && !slices.Contains(namePaths, path) && !strings.HasPrefix(path, digestKeyPrefix) {
+		} else if own != text && !slices.Contains(overridablePaths, path) && !strings.HasPrefix(path, digestKeyPrefix) {
 			conflicts = append(conflicts, path)
 		}
 	}

@@ -21,6 +21,8 @@ import (
 
 // StatementOptions describe a statement.
 type StatementOptions struct {
+	// Kind is KindStatement, which is the default, KindAccountReport or KindNotification.
+	Kind Kind
 	// Selector selects one account, or all accounts of one member.
 	Selector    types.AccountSelector
 	GenesisHash types.Hash
@@ -37,7 +39,7 @@ type Period struct {
 	IsComplete bool
 }
 
-// Statement builds a camt.053.001.08 message. The format groups entries by account,
+// Statement builds a camt.052, camt.053 or camt.054 message. The format groups entries by account,
 // below the closing balance, so they wait in a temporary file.
 type Statement struct {
 	StatementOptions
@@ -51,6 +53,8 @@ type Statement struct {
 
 type accountStatement struct {
 	openingBalance, closingBalance uint64
+	// availableBalance is nil if the message omits it.
+	availableBalance *uint64
 	// first and last locate the account's entries, which are a linked list in the spool. They are zero if it has none.
 	first, last extent
 }
@@ -60,8 +64,14 @@ type extent struct{ Start, End int64 }
 
 const extentBytes = 16
 
+// accountElements has the element of one account in each kind of Statement.
+var accountElements = map[Kind]string{KindAccountReport: "Rpt", KindStatement: "Stmt", KindNotification: "Ntfctn"}
+
 // NewStatement returns an empty statement, which the caller must close.
 func NewStatement(options StatementOptions) (*Statement, error) {
+	if options.Kind = cmp.Or(options.Kind, KindStatement); accountElements[options.Kind] == "" {
+		return nil, fmt.Errorf("the statement's kind is %.16q, expected %s, %s or %s", options.Kind, KindAccountReport, KindStatement, KindNotification)
+	}
 	spool, err := os.CreateTemp("", "marrow-statement-")
 	if err != nil {
 		return nil, err
@@ -88,6 +98,11 @@ func (s *Statement) getAccount(number uint32) *accountStatement {
 // OpenAccount sets an account's opening balance, before any AddEntry. The default is 0.
 func (s *Statement) OpenAccount(number uint32, balance uint64) {
 	s.accounts[number] = &accountStatement{openingBalance: balance, closingBalance: balance}
+}
+
+// SetAvailableBalance adds an account's closing balance less its holds to the message. It must follow OpenAccount.
+func (s *Statement) SetAvailableBalance(number uint32, balance uint64) {
+	s.getAccount(number).availableBalance = &balance
 }
 
 // AddEntry books entry in each of its two accounts that is selected.
@@ -143,15 +158,25 @@ func (s *Statement) copyEntries(output io.Writer, record extent) error {
 	return nil
 }
 
-// WriteMessage writes the message, with one Stmt per account.
+// WriteMessage writes the message, with one element per account. A notification has no balances, and omits the
+// accounts without an entry.
 func (s *Statement) WriteMessage(output io.Writer, period Period) error {
-	s.getAccount(s.Selector.Number) // A message needs a Stmt, even for a period before the member's admission.
-	w := startDocument(output, "camt.053.001.08", "BkToCstmrStmt")
+	if s.Kind == KindNotification {
+		maps.DeleteFunc(s.accounts, func(_ uint32, account *accountStatement) bool { return account.first == extent{} })
+	}
+	// A message needs an account, even for a period before the member's admission.
+	if s.Kind != KindNotification || len(s.accounts) == 0 {
+		s.getAccount(s.Selector.Number)
+	}
+	w := startMessage(output, s.Kind)
+	w.writeNewGroupHeader()
 	period.From, period.To = period.From.In(s.TimeZone), period.To.In(s.TimeZone)
 	for _, number := range slices.Sorted(maps.Keys(s.accounts)) {
-		w.openElement("Stmt")
-		s.writeAccountHeader(w, number, period)
-		if w.err == nil {
+		w.openElement(accountElements[s.Kind])
+		if s.writeAccountHeader(w, number, period); s.Kind != KindNotification {
+			s.writeBalances(w, s.accounts[number], period)
+		}
+		if w.flushBuffer(); w.err == nil {
 			w.err = s.copyEntries(output, s.accounts[number].first)
 		}
 		w.closeElement()
@@ -159,37 +184,57 @@ func (s *Statement) WriteMessage(output io.Writer, period Period) error {
 	return w.closeDocument()
 }
 
-type balance struct {
-	Type      string `xml:"Tp>CdOrPrtry>Cd"`
-	Amount    amount `xml:"Amt"`
-	Indicator string `xml:"CdtDbtInd"`
-	Date      string `xml:"Dt>Dt"`
-}
-
 func (s *Statement) writeAccountHeader(w *documentWriter, number uint32, period Period) {
 	const idBytes = maxReferenceCharacters / 2
 	account := types.Account{Member: s.Selector.Member, Number: number}
 	// Importers drop a statement whose Id they know, so only the same statement may have the same one.
-	id := sha256.Sum256(fmt.Appendln(nil, s.GenesisHash, account, period.From.UnixMilli(), period.To.UnixMilli(),
-		period.ClosingHeight, period.IsComplete))
+	content := fmt.Appendln(nil, s.GenesisHash, account, period.From.UnixMilli(), period.To.UnixMilli(),
+		period.ClosingHeight, period.IsComplete)
+	if s.Kind != KindStatement {
+		content = fmt.Appendln(content, s.Kind, period.OpeningHeight)
+	}
+	id := sha256.Sum256(content)
 	w.writeElement("Id", hex.EncodeToString(id[:idBytes]))
 	w.openElement("FrToDt")
-	w.writeElement("FrDtTm", period.From)
-	w.writeElement("ToDtTm", period.To)
+	w.writeElement("FrDtTm", period.From.Format(time.RFC3339Nano))
+	w.writeElement("ToDtTm", period.To.Format(time.RFC3339Nano))
 	w.closeElement()
-	w.writeElement("Acct", statementAccount{
-		cashAccount: newCashAccount(account), Currency: s.Currency, OwnerName: account.Member,
-		ServicerName: "Marrow", ServicerID: hex.EncodeToString(s.GenesisHash[:idBytes]),
-	})
+	identifier := newCashAccount(account)
+	w.openElement("Acct")
+	w.openElement("Id")
+	w.openElement("Othr")
+	w.writeElement("Id", identifier.ID)
+	w.writeElement("Issr", identifier.Issuer)
+	w.closeElement()
+	w.closeElement()
+	w.writeElement("Ccy", s.Currency)
+	w.writeElement("Ownr/Nm", account.Member)
+	// The account's servicer is the network.
+	w.openElement("Svcr")
+	w.openElement("FinInstnId")
+	w.writeElement("Nm", "Marrow")
+	w.writeElement("Othr/Id", hex.EncodeToString(s.GenesisHash[:idBytes]))
+	w.closeElement()
+	w.closeElement()
+	w.closeElement()
+}
+
+func (s *Statement) writeBalances(w *documentWriter, account *accountStatement, period Period) {
 	writeBalance := func(balanceType string, minorUnits uint64, instant time.Time) {
-		value, err := newAmount(s.Currency, types.FormatAmount(minorUnits, s.Decimals))
-		w.err = cmp.Or(w.err, err)
-		w.writeElement("Bal", balance{balanceType, value, indicatorCredit, instant.Format(time.DateOnly)})
+		w.openElement("Bal")
+		w.writeElement("Tp/CdOrPrtry/Cd", balanceType)
+		w.writeAmount("Amt", s.Currency, types.FormatAmount(minorUnits, s.Decimals))
+		w.writeElement("CdtDbtInd", indicatorCredit)
+		w.writeElement("Dt/Dt", instant.Format(time.DateOnly))
+		w.closeElement()
 	}
-	closingType := "ITBD"
+	bookedType, availableType, closingTime := "ITBD", "ITAV", period.To.Add(-time.Nanosecond)
 	if period.IsComplete {
-		closingType = "CLBD"
+		bookedType, availableType = "CLBD", "CLAV"
 	}
-	writeBalance("OPBD", s.accounts[number].openingBalance, period.From)
-	writeBalance(closingType, s.accounts[number].closingBalance, period.To.Add(-time.Nanosecond))
+	writeBalance("OPBD", account.openingBalance, period.From)
+	writeBalance(bookedType, account.closingBalance, closingTime)
+	if account.availableBalance != nil {
+		writeBalance(availableType, *account.availableBalance, closingTime)
+	}
 }

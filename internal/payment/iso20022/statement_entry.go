@@ -13,7 +13,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Limits of the camt.053 schema.
+// Limits of the schemas.
 const (
 	maxAccountIDCharacters = 34
 	maxAmountDecimals      = 5
@@ -34,23 +34,13 @@ type amount struct {
 func newAmount(currency, value string) (amount, error) {
 	whole, fraction, _ := strings.Cut(value, ".")
 	if fraction = strings.TrimRight(fraction, "0"); len(fraction) > maxAmountDecimals || len(whole+fraction) > maxAmountDigits {
-		return amount{}, fmt.Errorf("amount %s exceeds the %d decimals or %d digits of camt.053: use another format", value, maxAmountDecimals, maxAmountDigits)
+		return amount{}, fmt.Errorf("amount %s exceeds the %d decimals or %d digits of ISO 20022: use another format", value, maxAmountDecimals, maxAmountDigits)
 	}
 	return amount{currency, value}, nil
 }
 
 type cashAccount struct {
-	ID     string `xml:"Id>Othr>Id"`
-	Issuer string `xml:"Id>Othr>Issr,omitempty"`
-}
-
-// statementAccount is the account of a Stmt. Its servicer is the network.
-type statementAccount struct {
-	cashAccount
-	Currency     string `xml:"Ccy"`
-	OwnerName    string `xml:"Ownr>Nm"`
-	ServicerName string `xml:"Svcr>FinInstnId>Nm"`
-	ServicerID   string `xml:"Svcr>FinInstnId>Othr>Id"`
+	ID, Issuer string
 }
 
 // newCashAccount splits an account that is too long for one element into its number and its member.
@@ -129,11 +119,7 @@ func describeTransaction(entry *apitypes.Entry, details Details, returnedID stri
 		details = make(Details, typicalFieldCount)
 	}
 	w, id := detailsWriter{details: details}, entry.ID
-	if entry.Details == "" || details[causeKey] != "" {
-		details["RmtInf/Ustrd"] = strings.ReplaceAll(entry.Memo, repeatSeparator, string(utf8.RuneError))
-	}
-	details.setDefaultParty(&debtorPaths, "Dbtr/Nm", entry.From)
-	details.setDefaultParty(&creditorPaths, "Cdtr/Nm", entry.To)
+	details.setDefaults(entry.From, entry.To, entry.Memo, entry.Details != "")
 	if returnedID != "" {
 		const reasonNotSpecified = "MS02"
 		claim, _ := (&types.Transfer{ID: entry.ID, To: entry.To, Memo: entry.Memo}).ParseReturnClaim()
@@ -148,6 +134,15 @@ func describeTransaction(entry *apitypes.Entry, details Details, returnedID stri
 		described.Notes = splitText(strings.Join(notes, "; "), maxAdditionalCharacters)[0]
 	}
 	return described
+}
+
+// setDefaults adds the ledger's values for the parties and the remittance text that d lacks.
+func (d Details) setDefaults(from, to types.Account, memo string, hasDetails bool) {
+	if !hasDetails || d[causeKey] != "" {
+		d["RmtInf/Ustrd"] = strings.ReplaceAll(memo, repeatSeparator, string(utf8.RuneError))
+	}
+	d.setDefaultParty(&debtorPaths, "Dbtr/Nm", from)
+	d.setDefaultParty(&creditorPaths, "Cdtr/Nm", to)
 }
 
 // setDefaultParty makes account the party, unless d names or identifies another.

@@ -1,7 +1,10 @@
 package iso20022
 
 import (
+	"cmp"
+	"fmt"
 	"io"
+	"strconv"
 
 	"marlowe.example/marrow/types"
 )
@@ -11,115 +14,154 @@ const StatusReportMarker = "PmtStsRpt>"
 
 const maxInformationCharacters = 105
 
-// Codes of the external code sets for statuses and their reasons.
-const (
-	statusSettled           = "ACSC"
-	statusRejected          = "RJCT"
-	statusPending           = "PDNG"
-	statusPartlyAccepted    = "PART"
-	reasonInsufficientFunds = "AM04"
-	reasonDuplication       = "AM05"
-	reasonNarrative         = "NARR"
-)
-
-// Result is what is known about one payment.
-type Result struct {
-	Status types.Status
-	Reason string
-	// IsDuplicate says that another payment or message has used one of the payment's IDs.
-	IsDuplicate bool
-}
-
-// getStatusCode reports an expired payment as pending, because the next run of its file pays it.
-func (r Result) getStatusCode() string {
-	switch {
-	case r.Status == types.StatusSettled:
-		return statusSettled
-	case r.Status == types.StatusRejected || r.IsDuplicate:
-		return statusRejected
-	}
-	return statusPending
-}
-
-func getGroupStatusCode(results []Result) string {
-	hasCode := map[string]bool{}
-	for _, result := range results {
-		hasCode[result.getStatusCode()] = true
-	}
-	switch {
-	case len(hasCode) == 1:
-		return results[0].getStatusCode()
-	case hasCode[statusSettled]:
-		return statusPartlyAccepted
-	}
-	return statusPending
-}
-
-type statusReason struct {
-	Code        string   `xml:"Rsn>Cd"`
-	Information []string `xml:"AddtlInf"`
-}
-
-func (r Result) buildReason() *statusReason {
-	code := reasonNarrative
-	switch {
-	case r.Reason == "":
-		return nil
-	case r.IsDuplicate:
-		code = reasonDuplication
-	case r.Reason == types.OutcomeInsufficientFunds.Reason():
-		code = reasonInsufficientFunds
-	}
-	return &statusReason{Code: code, Information: splitText(r.Reason, maxInformationCharacters)}
-}
-
-type groupStatus struct {
-	MessageID    string        `xml:"OrgnlMsgId"`
-	MessageName  string        `xml:"OrgnlMsgNmId"`
-	PaymentCount int           `xml:"OrgnlNbOfTxs"`
-	Status       string        `xml:"GrpSts"`
-	Reason       *statusReason `xml:"StsRsnInf"`
-}
-
-type paymentStatus struct {
-	References
-	Status string        `xml:"TxSts"`
-	Reason *statusReason `xml:"StsRsnInf"`
-}
-
 // WriteStatusReport writes the pain.002 or pacs.002 that answers m. results has one element per payment.
 func (m *Message) WriteStatusReport(output io.Writer, results []Result) error {
-	w := m.startReport(output, getGroupStatusCode(results), nil)
+	if len(results) != len(m.Payments) {
+		return fmt.Errorf("the message has %d payments, but results has %d elements", len(m.Payments), len(results))
+	}
+	w := m.startReport(output, m.getGroupStatusCode(results), Result{})
 	writePayments := func(start, end int) {
 		for index := start; index < end; index++ {
-			result := results[index]
-			w.writeElement("TxInfAndSts", paymentStatus{m.references[index], result.getStatusCode(), result.buildReason()})
+			payment := &m.Payments[index]
+			w.openElement("TxInfAndSts")
+			w.writeStatus(payment.References, results[index])
+			w.writeAcceptanceTime(payment.AcceptanceText)
+			w.closeElement()
 		}
 	}
-	if m.isInterbank {
+	if m.isInterbank() {
 		writePayments(0, len(results))
 	}
 	for _, b := range m.batches {
 		w.openElement("OrgnlPmtInfAndSts")
 		w.writeElement("OrgnlPmtInfId", formatReference(b.id))
-		w.writeElement("PmtInfSts", getGroupStatusCode(results[b.start:b.end]))
+		w.writeElement("PmtInfSts", m.getGroupStatusCode(results[b.start:b.end]))
 		writePayments(b.start, b.end)
 		w.closeElement()
 	}
 	return w.closeDocument()
 }
 
-// WriteGroupStatus writes a status report with one result for the whole message.
-func (m *Message) WriteGroupStatus(output io.Writer, result Result) error {
-	return m.startReport(output, result.getStatusCode(), result.buildReason()).closeDocument()
+// getGroupStatusCode returns ACCP only between banks. To a customer, that code does not mean settled.
+func (m *Message) getGroupStatusCode(results []Result) string {
+	code := getGroupStatusCode(results)
+	if code == statusConfirmed && !m.isInterbank() {
+		return statusSettled
+	}
+	return code
 }
 
-func (m *Message) startReport(output io.Writer, status string, reason *statusReason) *documentWriter {
-	rootElement := "CstmrPmtStsRpt"
-	if m.isInterbank {
-		rootElement = "FIToFIPmtStsRpt"
+// WriteGroupStatus writes a status report with one result for the whole message.
+func (m *Message) WriteGroupStatus(output io.Writer, result Result) error {
+	return m.startReport(output, result.getStatusCode(), result).closeDocument()
+}
+
+// startReport writes the headers, with the reason of groupResult.
+func (m *Message) startReport(output io.Writer, status string, groupResult Result) *documentWriter {
+	name, rootElement := "pain.002.001.10", "CstmrPmtStsRpt"
+	if m.isInterbank() {
+		name, rootElement = "pacs.002.001.10", kindSchemas[KindStatusReport].rootElement
 	}
-	w := startDocument(output, m.reportName, rootElement)
-	w.writeElement("OrgnlGrpInfAndSts", groupStatus{formatReference(m.id), m.Name, len(m.references), status, reason})
+	if !m.hasUETR() {
+		name = name[:len(name)-2] + "03"
+	}
+	w := startDocument(output, name, rootElement)
+	w.writeNewGroupHeader()
+	w.openOriginalGroup("OrgnlGrpInfAndSts", m.ID, m.Name)
+	w.writeElement("OrgnlNbOfTxs", strconv.Itoa(len(m.Payments)))
+	w.writeElement("GrpSts", status)
+	w.writeReason("StsRsnInf", groupResult.getReasonCode(), groupResult.Reason)
+	w.closeElement()
 	return w
+}
+
+// WriteStatusReport writes the pacs.002 that answers r. results has one element per action. For a pacs.028 or a
+// pacs.002 they are those of the original payments, and otherwise those of the actions, which OrgnlInstrId identifies.
+func (r *Request) WriteStatusReport(output io.Writer, results []Result) error {
+	if len(results) != len(r.Actions) {
+		return fmt.Errorf("the message has %d transactions, but results has %d elements", len(r.Actions), len(results))
+	}
+	w := startMessage(output, KindStatusReport)
+	w.writeNewGroupHeader()
+	isAboutOriginal := r.Kind == KindStatusRequest || r.Kind == KindStatusReport
+	if !isAboutOriginal {
+		w.openOriginalGroup("OrgnlGrpInfAndSts", r.ID, r.Name)
+		w.writeElement("GrpSts", getGroupStatusCode(results))
+		w.closeElement()
+	} else if len(results) == 1 {
+		w.writePaymentGroup(r.Actions[0].OriginalMessageID, r.Actions[0].OriginalMessageName, results[0])
+	}
+	for index, result := range results {
+		action := &r.Actions[index]
+		references := action.References
+		if w.openElement("TxInfAndSts"); !isAboutOriginal {
+			references.InstructionID = action.ID
+		} else if len(results) > 1 {
+			w.openOriginalGroup("OrgnlGrpInf", action.OriginalMessageID, action.OriginalMessageName)
+			w.closeElement()
+		}
+		if result.Status == types.StatusUnknown {
+			result.ReasonCode = cmp.Or(result.ReasonCode, ReasonNotReceived)
+		}
+		w.writeStatus(references, result)
+		w.writeElement("ClrSysRef", action.ClearingReference)
+		w.closeElement()
+	}
+	return w.closeDocument()
+}
+
+// writePaymentGroup quotes the message of one payment. That can have others, so it is never rejected as a whole.
+func (w *documentWriter) writePaymentGroup(messageID, messageName string, result Result) {
+	if w.openOriginalGroup("OrgnlGrpInfAndSts", messageID, messageName); result.isConfirmed() {
+		w.writeElement("GrpSts", statusConfirmed)
+	}
+	w.closeElement()
+}
+
+// openOriginalGroup takes an empty messageName for that of a credit transfer.
+func (w *documentWriter) openOriginalGroup(element, messageID, messageName string) {
+	if messageName == "" {
+		messageName = KindCreditTransfer.formatWrittenName()
+	}
+	w.openElement(element)
+	w.writeElement("OrgnlMsgId", formatReference(messageID))
+	w.writeElement("OrgnlMsgNmId", formatReference(messageName))
+}
+
+// writeReferences writes the children of PmtId, with prefix before their names.
+func (w *documentWriter) writeReferences(prefix string, r References) {
+	w.writeElement(prefix+"InstrId", truncateText(r.InstructionID, maxReferenceCharacters))
+	w.writeElement(prefix+"EndToEndId", truncateText(r.EndToEndID, maxReferenceCharacters))
+	w.writeElement(prefix+"TxId", truncateText(r.TransactionID, maxReferenceCharacters))
+	if IsUETR(r.UETR) {
+		w.writeElement(prefix+"UETR", r.UETR)
+	}
+}
+
+func (w *documentWriter) writeStatus(references References, result Result) {
+	w.writeReferences("Orgnl", references)
+	w.writeElement("TxSts", result.getStatusCode())
+	w.writeReason("StsRsnInf", result.getReasonCode(), result.Reason)
+}
+
+// writeReason writes nothing if code and text are empty. A code of another form than the external ones joins the text.
+func (w *documentWriter) writeReason(element, code, text string) {
+	if code == "" && text == "" {
+		return
+	} else if code != "" && !reasonCodePattern.MatchString(code) {
+		code, text = "", code+" "+text
+	}
+	w.openElement(element)
+	w.writeElement("Rsn/Cd", cmp.Or(code, reasonNarrative))
+	for _, part := range splitText(text, maxInformationCharacters) {
+		w.writeElement("AddtlInf", part)
+	}
+	w.closeElement()
+}
+
+// writeAcceptanceTime writes text as the sender has spelled it, if it is valid.
+func (w *documentWriter) writeAcceptanceTime(text string) {
+	if _, err := parseAcceptanceTime(text); err == nil {
+		w.writeElement(acceptancePath, text)
+	}
 }

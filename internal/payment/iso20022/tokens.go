@@ -1,61 +1,116 @@
 package iso20022
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
+	"slices"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // maxPaymentBytes bounds the input between two payments, and with it every
 // text, attribute list and nesting depth that the decoder keeps in memory.
 const maxPaymentBytes = 1 << 20
 
-// scannedToken is a token or the error that ends the input.
-type scannedToken struct {
-	token      xml.Token
+const byteOrderMarkUTF8 = "\ufeff"
+
+var byteOrderMarks = [][]byte{[]byte(byteOrderMarkUTF8), {0xff, 0xfe}, {0xfe, 0xff}}
+
+type tokenKind uint8
+
+const (
+	tokenError tokenKind = iota
+	tokenStart
+	tokenEnd
+	tokenText
+)
+
+// token is a tag, a text, or the error that ends the input.
+type token struct {
+	kind       tokenKind
 	lineNumber int
-	err        error
+	// text is the local name of a start tag, or character data.
+	text string
+	// values has the namespace of a Document, or the Ccy attributes of another start tag.
+	values []string
+	err    error
 }
 
-// scanTokens yields tokens that stay valid, without the indentation that follows a tag.
-func scanTokens(input io.Reader, isDecoded bool) iter.Seq[scannedToken] {
-	limited := &io.LimitedReader{R: input, N: maxPaymentBytes}
-	decoder := xml.NewDecoder(limited)
-	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
-		if isDecoded {
-			return input, nil
-		}
-		return decodeDeclared(label, input)
+// tokenDecoder reads any XML with encoding/xml. It omits the indentation that follows a tag.
+type tokenDecoder struct {
+	decoder    *xml.Decoder
+	limited    io.LimitedReader
+	followsTag bool
+}
+
+// newTokenDecoder lets a byte-order mark override the XML declaration (RFC 7303).
+func newTokenDecoder(input io.Reader) *tokenDecoder {
+	buffered := bufio.NewReader(input)
+	prefix, _ := buffered.Peek(len(byteOrderMarkUTF8)) // The decoder reports a failure of input.
+	hasMark := slices.ContainsFunc(byteOrderMarks, func(mark []byte) bool { return bytes.HasPrefix(prefix, mark) })
+	d := &tokenDecoder{limited: io.LimitedReader{R: buffered, N: maxPaymentBytes}}
+	d.decoder = xml.NewDecoder(&d.limited)
+	d.decoder.CharsetReader = decodeDeclared
+	if hasMark {
+		d.limited.R = transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+		d.decoder.CharsetReader = func(_ string, input io.Reader) (io.Reader, error) { return input, nil }
 	}
-	return func(yield func(scannedToken) bool) {
-		for followsTag := false; ; {
-			token, err := decoder.Token()
-			switch typed := token.(type) {
-			case xml.StartElement:
-				if followsTag = true; typed.Name.Local == paymentElement {
-					limited.N = maxPaymentBytes
-				}
-			case xml.EndElement:
-				followsTag = true
-			case xml.CharData:
-				if followsTag && len(bytes.TrimSpace(typed)) == 0 {
-					continue
-				}
-				token, followsTag = typed.Copy(), false
-			case nil:
-				err = describeScanError(err, limited.N == 0)
-			default:
+	return d
+}
+
+// decodeToken returns the next token, which stays valid.
+func (d *tokenDecoder) decodeToken() (result token) {
+	for {
+		decoded, err := d.decoder.Token()
+		switch decoded := decoded.(type) {
+		case xml.StartElement:
+			if result = convertStartElement(decoded); result.text == paymentElement {
+				d.limited.N = maxPaymentBytes
+			}
+		case xml.EndElement:
+			result.kind = tokenEnd
+		case xml.CharData:
+			if d.followsTag && len(bytes.TrimSpace(decoded)) == 0 {
 				continue
 			}
-			lineNumber, _ := decoder.InputPos()
-			if !yield(scannedToken{token, lineNumber, err}) || err != nil {
-				return
-			}
+			result = token{kind: tokenText, text: string(decoded)}
+		case nil:
+			result.err = describeScanError(err, d.limited.N == 0)
+		default:
+			continue
+		}
+		d.followsTag = result.kind != tokenText
+		result.lineNumber, _ = d.decoder.InputPos()
+		return result
+	}
+}
+
+// yieldTokens yields the tokens up to and including the first error.
+func (d *tokenDecoder) yieldTokens(yield func(token) bool) {
+	for {
+		if next := d.decodeToken(); !yield(next) || next.err != nil {
+			return
 		}
 	}
+}
+
+func convertStartElement(start xml.StartElement) token {
+	result := token{kind: tokenStart, text: start.Name.Local}
+	if result.text == documentElement {
+		result.values = []string{start.Name.Space}
+		return result
+	}
+	for _, attribute := range start.Attr {
+		if attribute.Name.Local == currencyAttribute {
+			result.values = append(result.values, attribute.Value)
+		}
+	}
+	return result
 }
 
 func describeScanError(err error, isAtLimit bool) error {

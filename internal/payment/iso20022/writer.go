@@ -6,55 +6,139 @@ import (
 	"encoding/xml"
 	"io"
 	"slices"
+	"strings"
 	"time"
 )
 
-const namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+const (
+	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+	// timeLayout has the milliseconds that SEPA Instant requires.
+	timeLayout = "2006-01-02T15:04:05.000Z07:00"
+)
 
-// documentWriter streams one message, and keeps its first error.
+// documentWriter streams one message, and keeps its first error. A path names nested elements, such as Rsn/Cd.
 type documentWriter struct {
-	encoder      *xml.Encoder
-	openElements []xml.EndElement
+	// detailsWriter has the bytes that output has not received yet.
+	detailsWriter
+	output       io.Writer
+	openElements []string
 	err          error
 }
 
-type groupHeader struct {
-	MessageID    string    `xml:"MsgId"`
-	CreationTime time.Time `xml:"CreDtTm"`
-}
-
-// startDocument writes everything up to the end of the group header.
+// startDocument opens the root element.
 func startDocument(output io.Writer, messageName, rootElement string) *documentWriter {
-	w := &documentWriter{encoder: xml.NewEncoder(output)}
-	w.encoder.Indent("", " ")
-	_, w.err = io.WriteString(output, xml.Header)
-	w.openElement("Document", xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: namespacePrefix + messageName})
+	const typicalBytes, typicalDepth = 1024, 8
+	w := &documentWriter{output: output, openElements: append(make([]string, 0, typicalDepth), documentElement)}
+	w.Grow(typicalBytes)
+	w.WriteString(xml.Header + `<Document xmlns="` + namespacePrefix)
+	w.WriteString(messageName)
+	w.WriteString(`">`)
 	w.openElement(rootElement)
-	w.writeElement("GrpHdr", groupHeader{MessageID: rand.Text(), CreationTime: time.Now().UTC().Truncate(time.Second)})
 	return w
 }
 
-func (w *documentWriter) openElement(name string, attributes ...xml.Attr) {
-	start := xml.StartElement{Name: xml.Name{Local: name}, Attr: attributes}
-	w.openElements = append(w.openElements, start.End())
-	w.err = cmp.Or(w.err, w.encoder.EncodeToken(start))
+// startMessage opens the root element of the written version of kind.
+func startMessage(output io.Writer, kind Kind) *documentWriter {
+	return startDocument(output, kind.formatWrittenName(), kindSchemas[kind].rootElement)
+}
+
+// writeNewGroupHeader writes a header with a random MsgId and the current time.
+func (w *documentWriter) writeNewGroupHeader() {
+	w.openGroupHeader(rand.Text(), time.Now())
+	w.closeElement()
+}
+
+func (w *documentWriter) openGroupHeader(messageID string, creationTime time.Time) {
+	w.openElement("GrpHdr")
+	w.writeElement("MsgId", formatReference(messageID))
+	w.writeTime("CreDtTm", creationTime)
+}
+
+// startLine indents by one space for each open element.
+func (w *documentWriter) startLine() {
+	w.WriteByte('\n')
+	for range w.openElements {
+		w.WriteByte(' ')
+	}
+}
+
+func (w *documentWriter) writeTag(prefix, name string) {
+	w.WriteString(prefix)
+	w.WriteString(name)
+	w.WriteByte('>')
+}
+
+func (w *documentWriter) openElement(name string) {
+	w.startLine()
+	w.writeTag("<", name)
+	w.openElements = append(w.openElements, name)
 }
 
 func (w *documentWriter) closeElement() {
-	last := len(w.openElements) - 1
-	w.err = cmp.Or(w.err, w.encoder.EncodeToken(w.openElements[last]))
-	w.openElements = w.openElements[:last]
+	const flushBytes = 32 << 10
+	name := w.openElements[len(w.openElements)-1]
+	w.openElements = w.openElements[:len(w.openElements)-1]
+	w.startLine()
+	if w.writeTag("</", name); w.Len() >= flushBytes {
+		w.flushBuffer()
+	}
 }
 
-func (w *documentWriter) writeElement(name string, value any) {
-	w.err = cmp.Or(w.err, w.encoder.EncodeElement(value, xml.StartElement{Name: xml.Name{Local: name}}))
+// writeElement omits an element whose text is empty.
+func (w *documentWriter) writeElement(path, text string) {
+	if text == "" {
+		return
+	}
+	if parent, rest, isNested := strings.Cut(path, "/"); isNested {
+		w.openElement(parent)
+		w.writeElement(rest, text)
+		w.closeElement()
+		return
+	}
+	w.startLine()
+	w.writeTag("<", path)
+	w.writeText("", text, "")
+	w.writeTag("</", path)
+}
+
+// writeTime writes instant in UTC, unless it is zero.
+func (w *documentWriter) writeTime(path string, instant time.Time) {
+	if !instant.IsZero() {
+		w.writeElement(path, instant.UTC().Format(timeLayout))
+	}
+}
+
+// writeAmount writes value, which is in the syntax of types.FormatAmount.
+func (w *documentWriter) writeAmount(name, currency, value string) {
+	_, err := newAmount(currency, value)
+	w.err = cmp.Or(w.err, err)
+	w.startLine()
+	w.writeText("<"+name+` Ccy="`, currency, `">`)
+	w.writeText("", value, "</"+name+">")
+}
+
+// writeNode writes the elements of node from w.details, on one line.
+func (w *documentWriter) writeNode(node schemaNode) {
+	offset := w.Len()
+	if w.startLine(); !node(&w.detailsWriter) {
+		w.Truncate(offset)
+	}
+}
+
+func (w *documentWriter) flushBuffer() {
+	if w.err == nil {
+		_, w.err = w.output.Write(w.Bytes())
+	}
+	w.Reset()
 }
 
 func (w *documentWriter) closeDocument() error {
 	for len(w.openElements) > 0 {
 		w.closeElement()
 	}
-	return cmp.Or(w.err, w.encoder.EncodeToken(xml.CharData("\n")), w.encoder.Close())
+	w.WriteByte('\n')
+	w.flushBuffer()
+	return w.err
 }
 
 // splitText returns text in parts of at most maxCharacters.
@@ -65,10 +149,18 @@ func splitText(text string, maxCharacters int) (parts []string) {
 	return parts
 }
 
+// truncateText returns the first maxCharacters of text.
+func truncateText(text string, maxCharacters int) string {
+	if len(text) <= maxCharacters {
+		return text
+	}
+	return splitText(text, maxCharacters)[0]
+}
+
 // NotProvided is the conventional value of a required reference that does not exist.
 const NotProvided = "NOTPROVIDED"
 
 // formatReference returns text as a Max35Text.
 func formatReference(text string) string {
-	return splitText(cmp.Or(text, NotProvided), maxReferenceCharacters)[0]
+	return truncateText(cmp.Or(text, NotProvided), maxReferenceCharacters)
 }

@@ -1,0 +1,70 @@
+package payment
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/payment/identity"
+	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func loadInstantPayment() ([]byte, Options) {
+	options := testOptions
+	options.Directory = parseDirectory("identifier,account\nACMEDEFF,acme\nBIRCDEFF,birch\n")
+	options.Now = time.Date(2027, 1, 8, 8, 30, 1, 0, time.UTC)
+	return testnet.Must(os.ReadFile("iso20022/testdata/instant-payment.xml")), options
+}
+
+func BenchmarkInstantPayment(b *testing.B) {
+	data, options := loadInstantPayment()
+	results := []iso20022.Result{{Status: types.StatusSettled}}
+	file := testnet.Must(Read(bytes.NewReader(data), options))
+	commented := []byte(string(data) + "<!-- -->")
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"Read", func() { testnet.Must(Read(bytes.NewReader(data), options)) }},
+		{"DetectKind", func() { testnet.Must(iso20022.DetectKind(data)) }},
+		{"ParseMessage", func() { testnet.Must(ParseMessage(data, options)) }},
+		{"ParseMessageWithComment", func() { testnet.Must(ParseMessage(commented, options)) }},
+		{"WriteStatusReport", func() { testnet.Must(0, file.Message.WriteStatusReport(io.Discard, results)) }},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}
+
+func TestInstantPaymentIgnoresItsBusinessDay(t *testing.T) {
+	data, options := loadInstantPayment()
+	data = bytes.Replace(data, []byte(">2027-01-08<"), []byte(">2027-01-11<"), 1)
+	if file, err := ParseMessage(data, options); err != nil || file.Transfers[0].Amount != 125050 {
+		t.Errorf("got %+v and error %v", file, err)
+	}
+	for original, replacement := range map[string]string{">INST<": ">CORE<", "08T09:30:00.123": "11T09:30:00.123"} {
+		_, err := ParseMessage(bytes.Replace(data, []byte(original), []byte(replacement), 1), options)
+		requireError(t, err, "is in the future")
+	}
+}
+
+func TestActionDerivesTheIDOfItsOriginal(t *testing.T) {
+	data, options := loadInstantPayment()
+	for _, element := range []string{"ClrSysRef", "UETR", "TxId", "EndToEndId"} {
+		data = regexp.MustCompile("<"+element+">.*").ReplaceAll(data, nil)
+		file := testnet.Must(ParseMessage(data, options))
+		action := &iso20022.Action{References: file.Message.Payments[0].References, OriginalMessageID: file.Message.ID}
+		if actual := identity.DeriveOriginalID(action); actual != file.Transfers[0].ID {
+			t.Errorf("without %s, the ID is %q, expected %q", element, actual, file.Transfers[0].ID)
+		}
+	}
+}
