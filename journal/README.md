@@ -110,6 +110,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 
 - [Abandoned lookups blocked other members](abandoned-lookups.md)
 - [A peer acknowledged the copy of a vote that it dropped](acknowledged-copy-dropped.md)
+- [A restarted validator was `active` 30 blocks behind](active-before-catch-up.md)
 - [A node that was cut off let a row be paid twice](aliases-on-a-cut-off-node.md)
 - [`stored` and `convicted` need a quorum's disks](answers-need-a-quorum.md)
 - [Canceled approvals were valid again when their key returned](approvals-after-a-key-change.md)

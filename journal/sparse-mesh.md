@@ -138,4 +138,4 @@ A second run of `failover-pairs`, with this and later changes, had a longest tak
 | 560a5077 | 2.62, 1.97, 2.25 | 401, 9, 155 | 3 |
 
 The gaps follow the withheld time, so they do not rank the commits. The early state does not follow it. It appeared 175 to 178 s into the run each time, and the rule that every start needs a quorum's heights
-was meant to remove it. It is not traced. The first suspect is that a sparse node only estimates that quorum.
+was meant to remove it. The estimate of that quorum was one of [two causes](active-before-catch-up.md).

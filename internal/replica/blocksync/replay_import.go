@@ -37,9 +37,7 @@ func (r *replay) verifyRange(planned *replayRange, isFirst bool) {
 			switch planned.isVerifying = false; {
 			case !planned.task.IsRunning():
 			case err == nil:
-				if r.provenHeader == nil || last.Height > r.provenHeader.Height {
-					r.provenHeader = new(*last)
-				}
+				r.recordProvenHeader(last)
 				r.downloadRange(planned)
 			case isFirst:
 				r.rejectRange(planned, err)

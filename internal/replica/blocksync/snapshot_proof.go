@@ -56,7 +56,10 @@ func (y *stateSync) proveOffer(d *snapshotDownload) {
 		if d.writer, d.lastPartAt = writer, y.ctx.Elapsed(); err != nil {
 			y.ctx.Logger.Warn("rejected a snapshot offer", "peer", d.sources[0], "error", err)
 			y.rejectOffer(d)
-		} else if y.handleWriteError(writeErr); y.displacesReplay() {
+			return
+		}
+		y.recordProvenHeader(d.offer.rootProof.ProvenHeader())
+		if y.handleWriteError(writeErr); y.displacesReplay() {
 			y.replay.restartReplay()
 		}
 	})

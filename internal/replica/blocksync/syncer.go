@@ -168,8 +168,14 @@ func (s *Syncer) Progress() Progress {
 	return progress
 }
 
-// GetProvenHeader returns the highest block that a verified range has shown to be final, or nil.
+// GetProvenHeader returns the highest block that a verified range or offer has shown to be final, or nil.
 func (s *Syncer) GetProvenHeader() *types.Header { return s.provenHeader }
+
+func (s *Syncer) recordProvenHeader(header *types.Header) {
+	if s.provenHeader == nil || header.Height > s.provenHeader.Height {
+		s.provenHeader = new(*header)
+	}
+}
 
 func (s *Syncer) countMissingBlocks() (blockCount uint64) {
 	heights, _ := s.store.ListMissing()

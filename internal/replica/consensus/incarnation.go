@@ -248,7 +248,7 @@ func (i *incarnation) isPairedQuorum() bool {
 
 // readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.
 func (i *incarnation) readClaims() fencing.Claims {
-	var stated types.Bitmap
+	var stated, ahead types.Bitmap
 	var unreachable []types.NodeID
 	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
 	for _, validator := range set.Validators() {
@@ -256,13 +256,15 @@ func (i *incarnation) readClaims() fencing.Claims {
 		case isReachable && instance.HasStated && instance.Height <= height, !isReachable && i.Peers.IsSelf(validator.Index),
 			isReachable && !instance.HasStated && i.Peers.IsSelf(validator.Index):
 			stated.Add(validator.Index)
+		case isReachable && instance.Height > height+i.ctx.Tuning().Fencing.MaxLagBlocks:
+			ahead.Add(validator.Index)
 		case !isReachable && i.Peers.IsObserved(validator.Index):
 			unreachable = append(unreachable, validator.Index)
 		}
 	}
 	claims := fencing.Claims{
 		Stake: set.SumStake(stated), EstimatedStake: i.Peers.EstimateStake(stated), Set: set,
-		MaxHeight: i.Peers.FindMaxHeight(),
+		EstimatedAheadStake: i.Peers.EstimateStake(ahead), MaxHeight: i.Peers.FindMaxHeight(),
 	}
 	if len(unreachable) > 0 && !claims.IsQuorumLikely() && now >= max(i.searchAt, i.ctx.Slot) {
 		i.searchAt = now + i.ctx.Tuning().Fencing.SubscriptionInterval

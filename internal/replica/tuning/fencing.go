@@ -4,7 +4,7 @@ import "time"
 
 // Fencing tunes how a process joins consensus, and how one instance of a key replaces another (rules 11 to 14).
 type Fencing struct {
-	// ClaimTimeout is how long a process that has the blocks of a quorum waits for the proof of a higher claim.
+	// ClaimTimeout is how long a process that has the blocks of a quorum waits for the proof of a higher claim, or of its next part.
 	ClaimTimeout time.Duration
 	// SubscriptionInterval is how often a process that catches up asks a further peer for its proofs.
 	SubscriptionInterval time.Duration

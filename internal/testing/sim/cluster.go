@@ -183,6 +183,7 @@ const (
 	PropertySingleUse      Property = "rule 8, no view used twice"
 	PropertyIncarnation    Property = "rule 11, no conflicting approvals of one incarnation"
 	PropertyContinuity     Property = "rule 11, only a fault ends an incarnation"
+	PropertyCatchUp        Property = "rule 11, an active process has caught up"
 	PropertyFence          Property = "rule 13, only registered or listed incarnations approve"
 	PropertyAgreement      Property = "promise 1, agreement"
 	PropertyDurability     Property = "promise 1, durability"

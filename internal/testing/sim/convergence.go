@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/peers"
 )
 
@@ -38,6 +39,17 @@ func (c *Cluster) checkCatchUp() {
 		} else if max(h.process.caughtUpAt, c.liveness.lastWaitAt) < since && c.hasConnectedQuorum(since, h) {
 			c.reportViolation(PropertyConvergence, "%v has not caught up within %v of reaching a quorum%v", h, catchUpDeadline, (*hostSummary)(c))
 		}
+	}
+}
+
+// checkActiveHeight requires that an active process has the blocks that were final at its start. Restored
+// disks, second hosts and Byzantine keys can state lower heights, so it applies only to runs without them.
+func (p *process) checkActiveHeight() {
+	c, height := p.cluster, p.host.Height()
+	mayUnderstate := func(h *Host) bool { return h.restoreCount > 0 || h.isPaired() || h.isByzantine() }
+	if height+chain.MaxUnfinalizedDepth < p.startHeight && !slices.ContainsFunc(c.Hosts, mayUnderstate) &&
+		p.replica.Chain.Registry().NextVersion().Rules().HasIncarnations {
+		c.reportViolation(PropertyCatchUp, "%v is active at height %d, and has started at the cluster's height %d", p.host, height, p.startHeight)
 	}
 }
 

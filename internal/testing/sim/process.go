@@ -32,9 +32,11 @@ type process struct {
 	ingress   *ingress.Ingress
 	random    *rand.Rand
 	startedAt time.Duration
-	turn      schedule.Turn
-	endpoints []*endpoint
-	scheme    *meteredScheme
+	// startHeight is the cluster's height at startedAt.
+	startHeight uint64
+	turn        schedule.Turn
+	endpoints   []*endpoint
+	scheme      *meteredScheme
 	// lanes has the times at which each lane's last work and done callbacks run.
 	lanes [loop.LaneCount]struct{ workAt, doneAt time.Duration }
 	// laneJobs replaces lanes under Hardware or a limited CPU. The running job waits for the disk until
@@ -70,7 +72,7 @@ func newProcess(h *Host) *process {
 	p := &process{
 		cluster: c, host: h, peer: wire.Peer{Node: h.Node, Instance: c.random.Uint64()},
 		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(), caughtUpAt: c.liveness.clock,
-		linkedAt: map[types.NodeID]time.Duration{},
+		linkedAt: map[types.NodeID]time.Duration{}, startHeight: c.Height(),
 	}
 	p.scheme = newMeteredScheme(c.Scheme)
 	if h.isByzantine() {
@@ -126,6 +128,7 @@ func (p *process) handleTurn(turn schedule.Turn) {
 func (p *process) handleRole() {
 	if p.roleAt = p.cluster.liveness.clock; !p.isStopped && p.host.HasRole(peers.RoleActive) {
 		p.host.isRolledBack = false
+		p.checkActiveHeight()
 	}
 }
 

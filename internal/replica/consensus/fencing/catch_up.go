@@ -28,7 +28,9 @@ type Claims struct {
 	// Stake is that of the validators that have stated at most the own height, with the own key. EstimatedStake
 	// adds an estimate for those that the process does not observe.
 	Stake, EstimatedStake uint64
-	Set                   *types.ValidatorSet
+	// EstimatedAheadStake is that estimate for the validators that have stated over MaxLagBlocks more.
+	EstimatedAheadStake uint64
+	Set                 *types.ValidatorSet
 	// MaxHeight is the highest one of any peer.
 	MaxHeight uint64
 }
@@ -47,8 +49,29 @@ type CatchUp struct {
 	reachedQuorumAt  time.Duration
 	// thirdReachedView, unless zero, is the view in which an estimate has first exceeded a third.
 	thirdReachedView types.View
-	// targetHeight stops rising after ClaimTimeout, so that a network that keeps finalizing cannot starve a slow process.
+	// targetHeight is the highest claimed or proven one. It stops rising after ClaimTimeout, so that a network that
+	// keeps finalizing cannot starve a slow process.
 	targetHeight uint64
+	proofWait    proofWait
+}
+
+// proofWait measures for how long a process has lacked no proven block. It starts again in each era, because the proofs
+// of that era could not be verified earlier, and whenever blocks have come faster than a network produces them.
+type proofWait struct {
+	era, height         uint64
+	duration, updatedAt time.Duration
+	isRunning           bool
+}
+
+func (w *proofWait) advance(in CatchUpInput, maxLagBlocks uint64) time.Duration {
+	if era := in.View.Era(); era != w.era || in.Height > w.height+maxLagBlocks {
+		*w = proofWait{era: era, height: in.Height}
+	}
+	if w.isRunning && in.ProvenHeight == 0 {
+		w.duration += in.Now - w.updatedAt
+	}
+	w.updatedAt, w.isRunning = in.Now, in.ProvenHeight == 0
+	return w.duration
 }
 
 // Advance updates IsDone.
@@ -63,19 +86,22 @@ func (c *CatchUp) Advance(in CatchUpInput, values *tuning.Fencing) {
 		return // Only the other instance can show that it has taken over, and its dial takes time.
 	}
 	claims := in.ReadClaims()
+	if claims.Set.ExceedsThird(claims.EstimatedAheadStake) {
+		*c = CatchUp{} // No quorum is at the own height, whatever an earlier estimate has said.
+		return
+	}
 	isQuorumReached := claims.IsQuorumLikely() || c.hasSeenLiveQuorum(in, claims)
-	hasHigherClaim := claims.MaxHeight > in.Height
 	if !c.hasReachedQuorum && isQuorumReached {
 		c.hasReachedQuorum, c.reachedQuorumAt = true, in.Now
 	}
 	if !c.hasReachedQuorum {
 		return
 	}
-	isWaitOver := in.Now-c.reachedQuorumAt >= values.ClaimTimeout
-	if !isWaitOver || in.ProvenHeight < c.targetHeight {
-		c.targetHeight = in.ProvenHeight
+	knownHeight := max(claims.MaxHeight, in.ProvenHeight)
+	if in.Now-c.reachedQuorumAt < values.ClaimTimeout || knownHeight < c.targetHeight {
+		c.targetHeight = knownHeight
 	}
-	c.IsDone = in.Height >= c.targetHeight && (!hasHigherClaim || isWaitOver)
+	c.IsDone = in.Height >= c.targetHeight || c.proofWait.advance(in, values.MaxLagBlocks) >= values.ClaimTimeout
 }
 
 // hasSeenLiveQuorum reports whether a quorum has timed out a view since an estimate has exceeded a third. It covers

@@ -212,6 +212,31 @@ func TestCatchUpWaitsForAQuorumAndForProvenBlocks(t *testing.T) {
 	}
 }
 
+func TestCatchUpDismissesAClaimOnlyAfterASlotWithoutAProof(t *testing.T) {
+	const slot = time.Second
+	type step struct{ era, height, provenHeight uint64 }
+	set := newNetwork(10, 10, 10).registry.Set
+	// The steps are half a slot apart, and only the last one ends the catch-up.
+	for name, steps := range map[string][]step{
+		"no_proof":     {{0, 10, 0}, {0, 10, 0}, {0, 10, 0}},
+		"live_network": {{0, 10, 0}, {0, 10, 0}, {0, 10, 11}, {0, 11, 0}, {0, 12, 0}},
+		"slow_import":  {{0, 10, 11}, {0, 10, 11}, {0, 10, 11}, {0, 11, 0}, {0, 11, 0}, {0, 11, 0}},
+		"short_eras":   {{0, 10, 0}, {0, 10, 0}, {1, 11, 0}, {1, 11, 0}, {2, 12, 0}, {2, 12, 0}, {2, 12, 0}},
+		"long_era":     {{0, 10, 0}, {0, 10, 0}, {0, 20, 0}, {0, 20, 0}, {0, 30, 0}, {0, 100, 0}},
+	} {
+		var catchUp CatchUp
+		for index, next := range steps {
+			catchUp.Advance(CatchUpInput{
+				Now: time.Duration(index) * slot / 2, View: types.FirstView(next.era), Height: next.height, ProvenHeight: next.provenHeight,
+				ReadClaims: func() Claims { return Claims{Stake: 20, EstimatedStake: 20, Set: set, MaxHeight: 100} },
+			}, &tuning.NewDefaults(slot).Fencing)
+			if expected := index == len(steps)-1; catchUp.IsDone != expected {
+				t.Errorf("%s: IsDone is %t at index %d", name, catchUp.IsDone, index)
+			}
+		}
+	}
+}
+
 func TestEstimateNeedsHalfOrAThirdAndALaterViewChange(t *testing.T) {
 	set := newNetwork(100, 100, 100).registry.Set
 	for _, test := range []struct {
