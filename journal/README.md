@@ -300,6 +300,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [An expired transfer stayed pending](pending-after-expiry.md)
 - [A node that skipped blocks answered pending for a settled ID](pending-after-skipped-blocks.md)
 - [One pending payment stalled finality](pending-payment-stalled-finality.md)
+- [A permit without its block stalled finality](permit-without-its-block.md)
 - [A plain restart of a large validator halted finality](plain-restart-of-a-large-validator.md)
 - [A removal postponed a running payout](postponed-payout.md)
 - [The power cut of 640 validators misses its deadline](power-cut-of-640-validators.md)

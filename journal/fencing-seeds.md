@@ -52,7 +52,7 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | A branch | 6130 | Catching up | The check | A standby counted as connected to its own key while it was cut off from the primary. |
 | A branch | 500770 | Catching up | The check | A slow store charged its delay when a job was queued, so a lane stayed blocked for 98 s after the fault had ended. |
 | 2649bbe7 | 300074 | 4 slots | Version 4 | Its recovery skipped two views, at limits that an outage had raised. It stays, as part of the known issue on late finality. |
-| 10d0be05 | 131215 | 4 slots | The system; **open** | The only holder of a permit had approved F, and then had a damaged block journal. Half of the stake rebooted, so a mass restart needed that validator, and it refused each proposal for its lower source. With the later faults removed, no permit formed for 15 s, until two operators confirmed, so the stall may be unbounded. Why its permit did not spread was not traced. It has no test yet. |
+| 10d0be05 | 131215 | 4 slots | The system | The only holder of a permit had approved F, and then had a damaged block journal. Half of the stake rebooted, so a mass restart needed that validator, and it refused each proposal for its lower source. With the later faults removed, no permit formed for 15 s, until two operators confirmed, so the stall may be unbounded. The others had [its block only on their disks](permit-without-its-block.md), and now serve it. |
 
 ## Seeds that ran
 

@@ -12,7 +12,7 @@ import (
 
 // Options describe a download.
 type Options struct {
-	// Class is resolver.Blocking for a block that is not final, which sources have in memory.
+	// Class is resolver.Blocking for a block that is not final, which sources normally have in memory.
 	Class resolver.Class
 	// ListSources returns the peers that may have the whole block.
 	ListSources func() []wire.Peer

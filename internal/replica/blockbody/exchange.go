@@ -28,10 +28,12 @@ type Chain interface {
 	Registry() *ledger.Registry
 }
 
-// Store has the finalized blocks.
+// Store has the finalized blocks, and the candidates above them.
 type Store interface {
 	ReadHeader(height uint64) (*types.Header, error)
 	ReadBatch(height uint64, index int) ([]byte, error)
+	HasCandidate(hash types.Hash) bool
+	ReadCandidateBatch(hash types.Hash, index int) ([]byte, error)
 }
 
 // Dependencies are the other components that the exchange uses.
@@ -59,11 +61,11 @@ func New(ctx *loop.Context, dependencies Dependencies) *Exchange {
 	maxQueuedCount := ctx.Tuning().Fetch.MaxQueuedRequests
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
 		Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: maxQueuedCount,
-		Handle: e.serveFinalizedPiece,
+		Handle: e.serveStoredPiece,
 	})
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
 		Kind: wire.KindCandidatePieceRequest, Class: resolver.Blocking, MaxQueuedPerNode: maxQueuedCount,
-		Handle: e.serveCandidatePiece,
+		IsBulk: func(request *pieceRequest) bool { return e.IsOnlyOnDisk(request.blockHash) }, Handle: e.serveCandidatePiece,
 	})
 	return e
 }
@@ -98,11 +100,14 @@ func (r *pieceRequest) isFor(download *Download) bool { return download.hash == 
 
 // readPiece returns the requested piece if it is stored, and otherwise nil.
 func (e *Exchange) readPiece(request *pieceRequest) *piece {
-	if header, err := e.Store.ReadHeader(request.height); err != nil || header.Hash() != request.blockHash {
+	readBatch := func(index int) ([]byte, error) { return e.Store.ReadBatch(request.height, index) }
+	if e.Store.HasCandidate(request.blockHash) {
+		readBatch = func(index int) ([]byte, error) { return e.Store.ReadCandidateBatch(request.blockHash, index) }
+	} else if header, err := e.Store.ReadHeader(request.height); err != nil || header.Hash() != request.blockHash {
 		return nil
 	}
 	return buildPiece(request.indexes, e.getMaxPieceBytes(), func(index int) ([]byte, bool) {
-		batch, err := e.Store.ReadBatch(request.height, index)
+		batch, err := readBatch(index)
 		return batch, err == nil
 	})
 }
@@ -120,12 +125,22 @@ func (r *pieceRequest) buildResponse(found *piece, dictionary *compression.Dicti
 	return found
 }
 
-// serveCandidatePiece uses no lane, because LaneServe pauses while validators vote.
-func (e *Exchange) serveCandidatePiece(_ wire.Peer, request *pieceRequest, respond func(codec.Value)) {
-	respond(request.buildResponse(e.findPiece(request), e.getDictionary()))
+// IsOnlyOnDisk reports whether the block with hash is stored and not final, and a restart or later views have removed
+// it from memory. A validator may hold a permit for it that no other knows (rule 6).
+func (e *Exchange) IsOnlyOnDisk(hash types.Hash) bool {
+	return e.Chain.FindBlock(hash) == nil && e.Store.HasCandidate(hash)
 }
 
-func (e *Exchange) serveFinalizedPiece(_ wire.Peer, request *pieceRequest, respond func(codec.Value)) {
+// serveCandidatePiece uses no lane for a block in memory, because LaneServe pauses while validators vote.
+func (e *Exchange) serveCandidatePiece(peer wire.Peer, request *pieceRequest, respond func(codec.Value)) {
+	if e.IsOnlyOnDisk(request.blockHash) {
+		e.serveStoredPiece(peer, request, respond)
+	} else {
+		respond(request.buildResponse(e.findPiece(request), e.getDictionary()))
+	}
+}
+
+func (e *Exchange) serveStoredPiece(_ wire.Peer, request *pieceRequest, respond func(codec.Value)) {
 	found, dictionary := e.findPiece(request), e.getDictionary()
 	e.Resolver.RespondFromLane(resolver.Background, loop.LaneServe, respond, func() codec.Value {
 		if found == nil {

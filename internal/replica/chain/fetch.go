@@ -45,7 +45,8 @@ func NewFetcher(c *Chain, bodies *blockbody.Exchange, requestSync func(wire.Peer
 		ctx: c.ctx, chain: c, bodies: bodies, requestSync: requestSync, outlines: map[types.Hash]*blockbody.Outline{},
 	}
 	resolver.Serve(bodies.Resolver, resolver.Service[types.Hash]{
-		Kind: wire.KindCandidateRequest, Class: resolver.Blocking, MaxQueuedPerNode: 1, Handle: f.serveCandidate,
+		Kind: wire.KindCandidateRequest, Class: resolver.Blocking, MaxQueuedPerNode: 1,
+		IsBulk: func(hash *types.Hash) bool { return bodies.IsOnlyOnDisk(*hash) }, Handle: f.serveCandidate,
 	})
 	c.Subscribe(func(*ledger.Finalized) {
 		clear(f.outlines)
@@ -162,6 +163,10 @@ func (f *Fetcher) executeIfComplete(fetch *candidateFetch) {
 }
 
 func (f *Fetcher) serveCandidate(_ wire.Peer, hash *types.Hash, respond func(codec.Value)) {
+	if f.bodies.IsOnlyOnDisk(*hash) {
+		f.serveStoredCandidate(*hash, respond)
+		return
+	}
 	block := f.chain.FindBlock(*hash)
 	if block == nil {
 		respond(nil)
@@ -174,4 +179,15 @@ func (f *Fetcher) serveCandidate(_ wire.Peer, hash *types.Hash, respond func(cod
 		f.outlines[*hash] = new(blockbody.NewOutline(block, f.ctx.Tuning().Fetch.MaxInlineBytes))
 	}
 	respond(f.outlines[*hash])
+}
+
+func (f *Fetcher) serveStoredCandidate(hash types.Hash, respond func(codec.Value)) {
+	maxInlineBytes := f.ctx.Tuning().Fetch.MaxInlineBytes
+	f.bodies.Resolver.RespondFromLane(resolver.Background, loop.LaneServe, respond, func() codec.Value {
+		block, err := f.chain.store.ReadCandidate(hash)
+		if err != nil {
+			return nil
+		}
+		return new(blockbody.NewOutline(block, maxInlineBytes))
+	})
 }

@@ -70,6 +70,14 @@ func (c *BodyCache) getBatchRef(batchIndex int) (*batchRef, error) {
 	return &c.record.batches[batchIndex], nil
 }
 
+func (c *BodyCache) readBatchAt(files *fileReader, batchIndex int) ([]byte, error) {
+	ref, err := c.getBatchRef(batchIndex)
+	if err != nil {
+		return nil, err
+	}
+	return c.readBatch(files, ref)
+}
+
 // readBatch returns new memory.
 func (c *BodyCache) readBatch(files *fileReader, ref *batchRef) ([]byte, error) {
 	if !ref.isPacked() {

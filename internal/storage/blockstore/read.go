@@ -81,13 +81,7 @@ func (s *Store) ReadBlock(height uint64) (*types.Block, error) {
 func (s *Store) ReadBatch(height uint64, index int) ([]byte, error) {
 	body := AcquireBodyCache()
 	defer body.Release()
-	return readBody(s, height, body, func(files *fileReader) ([]byte, error) {
-		ref, err := body.getBatchRef(index)
-		if err != nil {
-			return nil, err
-		}
-		return body.readBatch(files, ref)
-	})
+	return readBody(s, height, body, func(files *fileReader) ([]byte, error) { return body.readBatchAt(files, index) })
 }
 
 // ReadBatchHashes returns the SHA-256 of each batch of the finalized block at height. It reads them one at a time.
