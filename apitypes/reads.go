@@ -75,6 +75,8 @@ type Member struct {
 	// IsSponsored means that the member's stake above ApprovedStake counts as the cooperative's.
 	IsSponsored   bool   `json:"sponsored"`
 	ApprovedStake string `json:"approved_stake"`
+	// DecryptionKey is unproven here. A payer takes it from RegistryProof.
+	DecryptionKey types.PublicKey `json:"decryption_key,omitzero"`
 }
 
 // MemberList is the response of GET /v1/members.
@@ -98,7 +100,7 @@ type RegistryProof struct {
 	Finality types.FinalityProof `json:"finality"`
 	Manifest []byte              `json:"manifest"`
 	Registry []byte              `json:"registry"`
-	// IsOutdated is set if the block has admitted a member, or changed an owner key or its holders.
+	// IsOutdated is set if the block has admitted a member, or changed an owner key, its holders or a decryption key.
 	IsOutdated bool `json:"outdated,omitzero"`
 }
 

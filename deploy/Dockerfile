@@ -5,7 +5,15 @@ FROM golang:1.26 AS build
 WORKDIR /source
 # The bind mount keeps the checkout, and any keys in it, out of every layer.
 RUN --mount=type=bind,target=. CGO_ENABLED=0 go build -trimpath -ldflags=-w -o /output/marrow ./cmd/marrow
+RUN --mount=type=bind,target=. CGO_ENABLED=0 go build -trimpath -ldflags=-w -o /output/marrow-pkcs11 ./cmd/marrow-pkcs11
 RUN mkdir -m 700 /output/lib /output/lib/marrow /output/lib/marrow-digests
+
+# A PKCS#11 module needs a C library. This image is the base for one with your module: add --target pkcs11.
+FROM debian:stable-slim AS pkcs11
+COPY --from=build /output/marrow /output/marrow-pkcs11 /usr/local/bin/
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/ca-certificates.crt
+USER 10001:10001
+ENTRYPOINT ["/usr/local/bin/marrow"]
 
 FROM scratch
 COPY --from=build /output/marrow /usr/local/bin/marrow

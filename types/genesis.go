@@ -72,6 +72,9 @@ type Genesis struct {
 	Validators []GenesisValidator `json:"validators"`
 	// ArchiveNodes needs Version 5. If it is empty, the largest validators of DefaultArchiveNodeCount members are used.
 	ArchiveNodes []ArchiveNode `json:"archive_nodes,omitempty"`
+	// DecryptionKeys, and the OwnerHolders of threshold keys, are by member name. They need Version 5.
+	DecryptionKeys map[string]PublicKey   `json:"decryption_keys,omitempty"`
+	OwnerHolders   map[string][]PublicKey `json:"owner_holders,omitempty"`
 	// Version5Time is when a successor's history left the legacy transaction formats. It is zero
 	// if neither this network nor a predecessor had them.
 	Version5Time time.Time `json:"version5_time,omitzero"`
@@ -190,7 +193,7 @@ func (g *Genesis) Hash() Hash {
 	// Growing the buffer would cost several times as much as hashing it.
 	const typicalEntryBytes = 192
 	prefix := slices.Grow(EncodeInDomain("genesis"), typicalEntryBytes*(len(g.Members)+len(g.Validators)))
-	return sha256.Sum256(codec.Append(prefix, (*genesisEncoder)(g)))
+	return g.hashReaders(sha256.Sum256(codec.Append(prefix, (*genesisEncoder)(g))))
 }
 
 // genesisEncoder is the hashed layout of a genesis. It is never decoded.

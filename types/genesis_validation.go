@@ -83,7 +83,7 @@ func (g *Genesis) Validate() error {
 	}
 	_, err = g.SumSupply()
 	return cmp.Or(err, g.validatePredecessor(owners, memberDeposits), g.validateArchiveNodes(),
-		g.validateIncarnations(), owners.validateKeys())
+		g.validateIncarnations(), g.validateReaders(), owners.validateKeys())
 }
 
 func (g *Genesis) validateParameters() error {

@@ -32,9 +32,10 @@ type OperationKind string
 
 // The kinds of operations, each with the Operation fields that it uses.
 const (
-	OperationAdmitMember         OperationKind = "admit_member"          // Name, OwnerKey, PaymentKeys, AccountCount
+	OperationAdmitMember         OperationKind = "admit_member"          // Name, OwnerKey, PaymentKeys, AccountCount, DecryptionKey
 	OperationSetKeys             OperationKind = "set_keys"              // OwnerKey, PaymentKeys; only in protocol version 1
 	OperationChangeKeys          OperationKind = "change_keys"           // OwnerKey (zero keeps it), PaymentKeys (added), RemovedKeys, KeyLimits, OwnerPolicy, KeyHandover
+	OperationSetDecryptionKey    OperationKind = "set_decryption_key"    // DecryptionKey (zero removes it)
 	OperationOpenAccounts        OperationKind = "open_accounts"         // AccountCount
 	OperationRegisterValidator   OperationKind = "register_validator"    // ValidatorKey, ProofOfPossession, TransportKey, Addresses, FromNumber, Amount
 	OperationActivate            OperationKind = "activate"              // Node
@@ -76,6 +77,8 @@ type Operation struct {
 	OwnerPolicy *ThresholdKey `json:"owner_policy,omitzero"`
 	// KeyHandover is the present owner key, encrypted to OwnerKey so that it can read earlier details.
 	KeyHandover Ciphertext `json:"key_handover,omitzero"`
+	// DecryptionKey is a further reader of the member's details. It signs nothing.
+	DecryptionKey PublicKey `json:"decryption_key,omitzero"`
 	// AccountCount is the number of accounts to add.
 	AccountCount      uint32        `json:"account_count,omitzero"`
 	Node              NodeID        `json:"node,omitzero"`
@@ -120,8 +123,11 @@ func (o *operationBody) Code(c *codec.Coder) {
 		c.String(&o.Name, MaxMemberNameBytes)
 		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
 		c.Uint32(&o.AccountCount)
+		o.codeOptionalDecryptionKey(c)
 	case OperationSetKeys:
 		CodeMemberKeys(c, &o.OwnerKey, &o.PaymentKeys)
+	case OperationSetDecryptionKey:
+		c.Fixed(o.DecryptionKey[:])
 	case OperationOpenAccounts:
 		c.Uint32(&o.AccountCount)
 	case OperationRegisterValidator:

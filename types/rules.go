@@ -49,6 +49,8 @@ type Rules struct {
 	// each owner key and each member's latest MaxKeyHandovers key handovers.
 	HasDetails      bool
 	MaxKeyHandovers int
+	// HasDecryptionKeys is set if the state and a genesis can have a decryption key for each member.
+	HasDecryptionKeys bool
 	// ApprovesRemainingStake is set if the bound on unapproved stake also holds while no
 	// approved stake is active: the stake that would break it is then approved.
 	ApprovesRemainingStake bool
@@ -299,6 +301,8 @@ func buildProtocolRules() []Rules {
 	version5.MinClientVersion = 5
 	version5.ChecksForgottenIDs = false
 	version5.HasKeepers = true
+	version5.HasDecryptionKeys = true
+	version5.OperationKinds = append([]OperationKind{OperationSetDecryptionKey}, version5.OperationKinds...)
 	version5.AttestationLifetimeBlocks = 64
 	version5.HasArchiveNodes = true
 	version5.ArchiveAttestationLifetime = day

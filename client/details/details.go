@@ -23,7 +23,8 @@ const (
 	tagBytes   = 16
 	// stanzaBytes covers the hint, the encapsulated X25519 key and the encrypted content key.
 	stanzaBytes = hintBytes + 32 + contentKeyBytes + tagBytes
-	maxReaders  = 2 * types.MaxKeyHolders
+	// maxReaders covers the holders and the decryption key of a payer and a payee.
+	maxReaders = 2 * (types.MaxKeyHolders + 1)
 
 	// MaxPlaintextBytes fits in types.MaxDetailsBytes with any number of readers.
 	MaxPlaintextBytes = 32 << 10

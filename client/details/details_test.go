@@ -1,10 +1,12 @@
 package details
 
 import (
+	"crypto/ecdh"
 	"encoding/hex"
 	"errors"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -100,4 +102,40 @@ func TestDocumentedVector(t *testing.T) {
 	}
 	requireDecryption(t, newKeyring(2), transfer, nil)
 	requireDecryption(t, newKeyring(3, handover), transfer, nil)
+}
+
+// failingExchanger is a hardware key that returns failure unless that is nil.
+type failingExchanger struct {
+	*ecdh.PrivateKey
+	failure error
+}
+
+func (e *failingExchanger) ECDH(remote *ecdh.PublicKey) ([]byte, error) {
+	if e.failure != nil {
+		return nil, e.failure
+	}
+	return e.PrivateKey.ECDH(remote)
+}
+
+func TestFailureOfAHardwareKeyDiffersFromMalformedDetails(t *testing.T) {
+	exchanger := &failingExchanger{testnet.Must(ecdh.X25519().GenerateKey(nil)), errors.New("the token is absent")}
+	key := testnet.Must(NewKey(exchanger))
+	keyring, transfer := NewKeyringWithKeys([]*Key{key}, []types.Ciphertext{"handover"}), &types.Transfer{ID: "rent"}
+	testnet.Must(NewEncrypter([]types.PublicKey{key.PublicKey()})).EncryptDetails(transfer, []byte("text"))
+	if _, err := keyring.DecryptDetails(transfer); !errors.Is(err, ErrKeyUnavailable) {
+		t.Errorf("error is %v, expected ErrKeyUnavailable", err)
+	}
+	// A token refuses such points, so a payer could otherwise stop every reader that retries.
+	const pointOffset = 9
+	for _, point := range []string{strings.Repeat("\x00", 32), "\x02" + strings.Repeat("\x00", 31), strings.Repeat("\xff", 32)} {
+		malformed := *transfer
+		malformed.Details = transfer.Details[:pointOffset] + types.Ciphertext(point) + transfer.Details[pointOffset+len(point):]
+		if _, err := keyring.DecryptDetails(&malformed); !errors.Is(err, ErrUndecryptable) {
+			t.Errorf("the point %x gives the error %v, expected ErrUndecryptable", point, err)
+		}
+	}
+	exchanger.failure = nil
+	if plaintext, err := keyring.DecryptDetails(transfer); string(plaintext) != "text" {
+		t.Errorf("the plaintext is %q and the error %v", plaintext, err)
+	}
 }

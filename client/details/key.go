@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -23,7 +22,7 @@ type Key struct {
 
 // NewKey returns the decryption key for an X25519 key: an *ecdh.PrivateKey, or a key in a hardware module.
 func NewKey(exchanger ecdh.KeyExchanger) (*Key, error) {
-	publicKey, err := ConvertPublicKey(exchanger.PublicKey())
+	publicKey, err := ed25519.ConvertX25519Key(exchanger.PublicKey())
 	if err != nil {
 		return nil, err
 	}
@@ -37,25 +36,8 @@ func ConvertSigningKey(key *types.PrivateKey) *Key {
 	return &Key{publicKey: key.PublicKey(), exchanger: exchanger, signingKey: key}
 }
 
-// PublicKey returns the key that a member registers, and that NewEncrypter takes.
+// PublicKey returns the key that a member registers, and that NewEncrypter takes. Like every reader, it is an Edwards point.
 func (k *Key) PublicKey() types.PublicKey { return k.publicKey }
-
-// ConvertPublicKey returns an X25519 key in the form of every other reader: as the Edwards point with the sign bit 0.
-func ConvertPublicKey(key *ecdh.PublicKey) (converted types.PublicKey, err error) {
-	if key.Curve() != ecdh.X25519() {
-		return converted, fmt.Errorf("decryption key has the curve %v, expected X25519", key.Curve())
-	}
-	var point curve.EdwardsPoint
-	var montgomery, canonical curve.MontgomeryPoint
-	copy(montgomery[:], key.Bytes())
-	if _, err := point.SetMontgomery(&montgomery, 0); err == nil && *canonical.SetEdwards(&point) == montgomery {
-		converted = types.PublicKey(*new(curve.CompressedEdwardsY).SetEdwardsPoint(&point))
-		if ed25519.ValidateKey(converted) == nil && point.IsTorsionFree() {
-			return converted, nil
-		}
-	}
-	return types.PublicKey{}, fmt.Errorf("no X25519 private key has the public key %x", key.Bytes())
-}
 
 // openContentKey returns ErrKeyUnavailable if the exchanger fails, and otherwise ErrUndecryptable.
 func (k *Key) openContentKey(sealedKey []byte) ([]byte, error) {
@@ -78,7 +60,7 @@ func (k *Key) openContentKey(sealedKey []byte) ([]byte, error) {
 type externalExchanger struct{ ecdh.KeyExchanger }
 
 func (e externalExchanger) ECDH(remote *ecdh.PublicKey) ([]byte, error) {
-	if _, err := ConvertPublicKey(remote); err != nil {
+	if _, err := ed25519.ConvertX25519Key(remote); err != nil {
 		return nil, err
 	}
 	secret, err := e.KeyExchanger.ECDH(remote)

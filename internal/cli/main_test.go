@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"marlowe.example/marrow/internal/testing/softhsm"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -13,6 +14,7 @@ func TestMain(m *testing.M) {
 	stateDirectory := testnet.Must(os.MkdirTemp("", "marrow-state"))
 	defer os.RemoveAll(stateDirectory)
 	testnet.Must(0, os.Setenv("XDG_STATE_HOME", stateDirectory))
+	defer softhsm.RemoveFiles()
 	m.Run()
 }
 

@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/governancecmd"
+	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/cli/proofcmd"
 	"marlowe.example/marrow/internal/cli/querycmd"
@@ -65,7 +66,7 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 	a, root := &app.App{Printer: app.Printer{Stdout: &output, Stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	a.AddCommonFlags(root.PersistentFlags())
 	root.AddCommand(querycmd.NewBalanceCommand(a), querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), querycmd.NewReceiptCommand(a), querycmd.NewBlockCommand(a),
-		querycmd.NewStatusCommand(a), governancecmd.NewMemberCommand(a), governancecmd.NewValidatorCommand(a), proofcmd.NewEvidenceCommand(a), paycmd.NewTransferCommand(a), paycmd.NewPayCommand(a), paycmd.NewSubmitCommand(a), governancecmd.NewProposalCommand(a),
+		keycmd.NewKeysCommand(a), querycmd.NewStatusCommand(a), governancecmd.NewMemberCommand(a), governancecmd.NewValidatorCommand(a), proofcmd.NewEvidenceCommand(a), paycmd.NewTransferCommand(a), paycmd.NewPayCommand(a), paycmd.NewSubmitCommand(a), governancecmd.NewProposalCommand(a),
 		paycmd.NewReturnCommand(a))
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
 	code := app.ExitSuccess

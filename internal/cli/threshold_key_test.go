@@ -59,7 +59,7 @@ func TestNoNewThresholdKeyPassesAsASingleKey(t *testing.T) {
 
 // newThresholdPayeeFixture gives member-1 a 1-of-2 key that has not signed, and returns the command that pays it with details.
 // The key with sorted holders, as earlier releases create it, looks like a single key.
-func newThresholdPayeeFixture(t *testing.T, combineFlags ...string) (f *reportingFixture, key *types.ThresholdKey, holder *types.PrivateKey, payCommand string) {
+func newThresholdPayeeFixture(t *testing.T, decryptionKey types.PublicKey, combineFlags ...string) (f *reportingFixture, key *types.ThresholdKey, holder *types.PrivateKey, payCommand string) {
 	holder = types.NewKeyFromSeed([32]byte{})
 	for seed := byte(1); key == nil; seed++ {
 		holders := []types.PublicKey{holder.PublicKey(), types.NewKeyFromSeed([32]byte{seed}).PublicKey()}
@@ -70,6 +70,7 @@ func newThresholdPayeeFixture(t *testing.T, combineFlags ...string) (f *reportin
 	f = newFixtureWithGenesis(t, func(genesis *types.Genesis) {
 		makeGenesisUnique(genesis)
 		genesis.Currency, genesis.Members[1].OwnerKey = "EUR", key.PublicKey()
+		genesis.SetDecryptionKey("member-1", decryptionKey)
 	})
 	f.network.FinalizeBlockAfter(time.Hour, nil)
 	f.network.StartFinalizing()
@@ -78,7 +79,7 @@ func newThresholdPayeeFixture(t *testing.T, combineFlags ...string) (f *reportin
 }
 
 func TestDetailsWaitForTheHoldersOfAThresholdKey(t *testing.T) {
-	f, key, holder, payCommand := newThresholdPayeeFixture(t)
+	f, key, holder, payCommand := newThresholdPayeeFixture(t, types.PublicKey{})
 	f.requireOutput(app.ExitFailure, payCommand, "could never read")
 	f.requirePaidAmount(0)
 	deadline := f.network.Now().Add(time.Minute)
@@ -93,9 +94,9 @@ func TestDetailsWaitForTheHoldersOfAThresholdKey(t *testing.T) {
 	f.requireOutput(app.ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder), "Invoice 42")
 }
 
-func TestHoldersOfAnEarlierThresholdKeyThatHasNotSignedReadDetails(t *testing.T) {
+func TestHoldersOfAnEarlierThresholdKeyWithoutASignatureOrADecryptionKeyReadDetails(t *testing.T) {
 	knownissue.ExpectFailure(t, earlierThresholdKeyIssue, "the holder cannot read the details", func(t *testing.T) {
-		f, _, holder, payCommand := newThresholdPayeeFixture(t, "--sorted")
+		f, _, holder, payCommand := newThresholdPayeeFixture(t, types.PublicKey{}, "--sorted")
 		f.runCommand(app.ExitSuccess, payCommand)
 		if !strings.Contains(f.runCommand(app.ExitSuccess, camtCommand+"member-1/0 --key "+f.writeKey(holder)), "Invoice 42") {
 			t.Error("the holder cannot read the details")

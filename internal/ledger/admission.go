@@ -99,6 +99,7 @@ func checkOperationSupport(rules *types.Rules, operation *types.Operation) error
 		return fmt.Errorf("in version %d, %s must sign the proposal's content besides its number", rules.Version, kind)
 	case !rules.HasProposalContent && ((kind.NamesProposal() && hasContent) || operation.Proposal.Reason != ""),
 		!rules.HasArchiveNodes && operation.Proposal.Kind == types.ProposalSetArchiveNodes,
+		!rules.HasDecryptionKeys && operation.DecryptionKey != types.PublicKey{},
 		!rules.HasDetails && operation.HasReaderFields():
 		return fmt.Errorf("%s has fields that version %d lacks", kind, rules.Version)
 	}

@@ -42,6 +42,9 @@ func (e *Execution) changeKeys(member *Member, operation *types.Operation) types
 	if outcome != types.OutcomeSettled {
 		return outcome
 	}
+	if member.authorizesDecryptionKey(operation) {
+		return types.OutcomeKeyInUse
+	}
 	if hasNewOwnerKey && !e.canChangeOwnerKey(member) {
 		return types.OutcomeRateLimited
 	}

@@ -24,6 +24,8 @@ func (e *Execution) executeOperation(member *Member, operation *types.Operation)
 		return registry.replaceAllKeys(member, operation)
 	case types.OperationChangeKeys:
 		return e.changeKeys(member, operation)
+	case types.OperationSetDecryptionKey:
+		return registry.setDecryptionKey(member, operation.DecryptionKey)
 	case types.OperationOpenAccounts:
 		return registry.openAccounts(member, operation.AccountCount, accountQuota)
 	case types.OperationRegisterObserver:
@@ -75,10 +77,14 @@ func (r *Registry) admitMember(operation *types.Operation, accountQuota uint32) 
 	if outcome := r.checkKeys(nil, joinKeys(operation.OwnerKey, operation.PaymentKeys)...); outcome != types.OutcomeSettled {
 		return outcome
 	}
-	r.addMember(Member{
-		Name: operation.Name, OwnerKey: operation.OwnerKey, PaymentKeys: operation.PaymentKeys,
+	member := Member{
+		Name: operation.Name, OwnerKey: operation.OwnerKey, PaymentKeys: operation.PaymentKeys, DecryptionKey: operation.DecryptionKey,
 		Restrictions: types.Restrictions{IsSponsored: r.Rules().HasGovernance},
-	})
+	}
+	if outcome := member.checkDecryptionKey(operation.DecryptionKey); outcome != types.OutcomeSettled {
+		return outcome
+	}
+	r.addMember(member)
 	return r.openAccounts(r.FindMember(operation.Name), operation.AccountCount, accountQuota)
 }
 

@@ -11,11 +11,16 @@ import (
 )
 
 // ListReaders returns the keys to which the details of m's transfers are encrypted.
+// The owner stays among them, so that the loss of a decryption key loses no details.
 func (m *Member) ListReaders() []types.PublicKey {
-	if len(m.OwnerHolders) > 0 {
-		return m.OwnerHolders
+	readers := m.OwnerHolders
+	if len(readers) == 0 {
+		readers = []types.PublicKey{m.OwnerKey}
 	}
-	return []types.PublicKey{m.OwnerKey}
+	if m.hasDecryptionKey() && !slices.Contains(readers, m.DecryptionKey) {
+		return append(slices.Clip(readers), m.DecryptionKey)
+	}
+	return readers
 }
 
 // isValidPolicy reports whether policy is nil, or is that of ownerKey and has holders to which payers can encrypt.

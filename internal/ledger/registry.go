@@ -51,6 +51,8 @@ type Member struct {
 	formerOwnerKeys formerOwnerKeys
 	// OwnerHolders are those of a threshold OwnerKey, if the member has published them.
 	OwnerHolders []types.PublicKey
+	// DecryptionKey is zero, or a further reader of details. It authorizes nothing.
+	DecryptionKey types.PublicKey
 	// KeyHandovers are those of the member's latest key changes, in ledger order.
 	KeyHandovers []types.Ciphertext
 	// removedKeys are the former payment keys whose spending the registry keeps.

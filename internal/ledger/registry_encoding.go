@@ -44,6 +44,10 @@ func (r *registryRecord) Code(c *codec.Coder) {
 	if r.Version.Rules().HasIncarnations {
 		r.codeIncarnations(c)
 	}
+	// Add new fields above: this one has no bytes while it is empty.
+	if r.Version.Rules().HasDecryptionKeys {
+		r.codeDecryptionKeys(c)
+	}
 }
 
 func (m *Member) code(c *codec.Coder) {

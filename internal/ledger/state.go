@@ -232,6 +232,7 @@ func buildGenesisState(genesis *types.Genesis, balances *balanceTable) *state {
 	for _, member := range genesis.ListMembers() {
 		registry.addMember(Member{
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
+			DecryptionKey: genesis.DecryptionKeys[member.Name], OwnerHolders: genesis.OwnerHolders[member.Name],
 			AccountCount: member.AccountCount, genesisAccounts: member.AccountCount, genesisIndex: registry.balanceCount,
 		})
 		registry.balanceCount += member.AccountCount

@@ -62,7 +62,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 			return nil, fmt.Errorf("--owner-key names %q, which is no member at height %d", name, registry.Height)
 		}
 	}
-	genesis.Version, genesis.Members = types.GenesisVersion, nil
+	genesis.Version, genesis.Members, genesis.DecryptionKeys, genesis.OwnerHolders = types.GenesisVersion, nil, nil, nil
 	var credits map[string]uint64
 	genesis.Validators, credits = registry.exportValidators(exclusions)
 	if err := registry.checkKeptValidators(exclusions); err != nil {
@@ -93,6 +93,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 			_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), balance))
 		}
 		genesis.Members = append(genesis.Members, exported)
+		exclusions.revocations.exportReaders(genesis, member, &exported)
 	}
 	if err := writer.Flush(); err != nil {
 		return nil, err

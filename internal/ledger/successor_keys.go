@@ -32,9 +32,10 @@ type keyRole uint8
 const (
 	paymentRole keyRole = iota
 	transportRole
+	decryptionRole
 )
 
-// AddBlock records the payment and transport keys that one block has revoked, and its suspensions. If the successor
+// AddBlock records the payment, decryption and transport keys that one block has revoked, and its suspensions. If the successor
 // includes the block, its state has the payment keys and limits that resulted, and they remain.
 func (r *Revocations) AddBlock(before, after *Registry, isExported bool) {
 	if before.Revision == after.Revision {
@@ -43,6 +44,9 @@ func (r *Revocations) AddBlock(before, after *Registry, isExported bool) {
 	for index := range before.Members {
 		if previous := &before.Members[index]; !isExported {
 			r.AddPaymentKeys(previous.Name, ListRevokedPaymentKeys(previous, &after.Members[index]))
+			if previous.DecryptionKey != after.Members[index].DecryptionKey {
+				r.AddDecryptionKey(previous.Name, previous.DecryptionKey)
+			}
 			if !previous.IsSuspended && after.Members[index].IsSuspended {
 				r.branchSuspensions = append(r.branchSuspensions, previous.Name)
 			}
@@ -79,6 +83,29 @@ func (r *Revocations) AddPaymentKeys(member string, keys []types.PublicKey) {
 // AddTransportKey removes the node of member that has key, unless a branch has replaced key.
 func (r *Revocations) AddTransportKey(member string, key types.PublicKey) {
 	r.addKey(memberKey{member, transportRole, key})
+}
+
+// AddDecryptionKey removes key as the decryption key of member.
+func (r *Revocations) AddDecryptionKey(member string, key types.PublicKey) {
+	r.addKey(memberKey{member, decryptionRole, key})
+}
+
+// exportReaders adds to genesis the decryption key of member, unless that is revoked, and
+// the holders of its exported owner key, if any branch has published them.
+func (r *Revocations) exportReaders(genesis *types.Genesis, member *Member, exported *types.GenesisMember) {
+	candidates := []*Member{member}
+	for _, tip := range r.tips {
+		candidates = append(candidates, tip.FindMember(member.Name))
+	}
+	for _, candidate := range candidates {
+		if candidate != nil && candidate.OwnerKey == exported.OwnerKey {
+			genesis.SetOwnerHolders(member.Name, candidate.OwnerHolders)
+		}
+	}
+	signingKeys := slices.Concat(joinKeys(exported.OwnerKey, exported.PaymentKeys), genesis.OwnerHolders[member.Name])
+	if !r.keys[memberKey{member.Name, decryptionRole, member.DecryptionKey}] && !types.SharesSecret(member.DecryptionKey, signingKeys) {
+		genesis.SetDecryptionKey(member.Name, member.DecryptionKey)
+	}
 }
 
 func (r *Revocations) addKey(key memberKey) {

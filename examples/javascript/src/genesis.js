@@ -117,11 +117,23 @@ const GENESIS_ENCODERS = new Map([
   [5, encodeVersion5Genesis],
 ]);
 
+function hashGenesis(encodeGenesis, genesis) {
+  const { decryption_keys = {}, owner_holders = {}, ...fields } = genesis;
+  const [keys, holders] = [decryption_keys, owner_holders].map((byName) => new Map(Object.entries(byName)));
+  const hash = computeHash('genesis', encodeGenesis(fields));
+  if (keys.size + holders.size === 0) return hash;
+  const names = ['treasury', ...genesis.members.map(({ name }) => name)];
+  for (const name of [...keys.keys(), ...holders.keys()]) requireCondition(names.includes(name), `the genesis has no member ${name}`);
+  return computeHash('genesis-readers', concatBytes(encodeBytes32(hash), ...names.flatMap((name) => [
+    encodeBytes32(keys.get(name) ?? '0'.repeat(64)), createListEncoder(encodeBytes32)(holders.get(name) ?? []),
+  ])));
+}
+
 /** Returns the network, {genesis, genesisHash}, that the other functions take. */
 export function createNetwork(genesis) {
   const encodeGenesis = GENESIS_ENCODERS.get(genesis.version);
   requireCondition(encodeGenesis, `genesis version is ${genesis.version}, expected one of ${[...GENESIS_ENCODERS.keys()]}`);
-  const genesisHash = computeHash('genesis', encodeGenesis(genesis));
+  const genesisHash = hashGenesis(encodeGenesis, genesis);
   for (const [name, expected] of Object.entries({ transaction_scheme: 'ed25519-zip215', vote_scheme: 'bls12-381-pop' })) {
     requireCondition(genesis[name] === expected, `genesis ${name} is ${genesis[name]}, expected ${expected}`);
   }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/internal/base/pkcs11"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/base/safetext"
 )
@@ -75,7 +76,7 @@ func Execute(root *cobra.Command) int {
 	if !hasRun {
 		code = ExitUsage
 	}
-	for line := range strings.SplitSeq("Error: "+err.Error(), "\n") {
+	for line := range strings.SplitSeq("Error: "+pkcs11.RedactPINs(err.Error()), "\n") {
 		fmt.Fprintln(root.ErrOrStderr(), safetext.EscapeTerminal(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	if code == ExitUsage {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/base/pkcs11"
 	"marlowe.example/marrow/internal/payment/returns"
 	"marlowe.example/marrow/internal/payment/run"
 )
@@ -132,7 +133,7 @@ func (a *App) reportFailure(err error) error {
 	}
 	if err = addHint(err); a.IsJSON && !a.hasResult {
 		fallback := map[int]string{ExitFailure: "invalid", ExitUsage: "usage", ExitUnknownOutcome: "unavailable"}[GetExitCode(err)]
-		return errors.Join(err, a.PrintJSON(failure{Code: cmp.Or(string(client.GetCode(err)), fallback), Error: err.Error()}))
+		return errors.Join(err, a.PrintJSON(failure{Code: cmp.Or(string(client.GetCode(err)), fallback), Error: pkcs11.RedactPINs(err.Error())}))
 	}
 	return err
 }

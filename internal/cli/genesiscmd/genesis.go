@@ -38,6 +38,9 @@ func newEntryCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if keycmd.IsInToken(key) && firm.DecryptionKey == (types.PublicKey{}) {
+			return app.NewUsageError("an owner key in a token cannot decrypt payment details: add --decryption-key")
+		}
 		entry, err := ceremony.SignEntry(firm, key)
 		if err != nil {
 			return app.WithExitCode(app.ExitUsage, err)
@@ -45,11 +48,12 @@ func newEntryCommand(a *app.App) *cobra.Command {
 		return a.PrintJSON(entry)
 	})
 	flags := command.Flags()
-	flags.StringVar(&keyPath, "key", "", "`FILE` with the firm's owner key")
+	flags.StringVar(&keyPath, "key", "", "`FILE` or PKCS#11 URI with the firm's owner key")
 	flags.StringVar(&firm.Balance, "balance", "0", "opening balance of account 0: an `AMOUNT` in addition to the deposit")
 	flags.StringVar(&directory, "home", "", "home `DIRECTORY` of the firm's validator, if it runs one")
 	flags.StringVar(&validator.Deposit, "deposit", "", "`AMOUNT` of the validator's deposit")
 	app.AddAddressFlag(command, &validator.Addresses)
+	keycmd.AddDecryptionPublicKeyFlag(command, &firm.DecryptionKey)
 	keycmd.AddMemberFlags(command, &firm.PaymentKeys, &firm.AccountCount)
 	app.RequireFlags(command, "key")
 	command.MarkFlagsRequiredTogether("home", "deposit", "address")

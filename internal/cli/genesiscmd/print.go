@@ -119,6 +119,12 @@ func (g *genesisView) formatMemberDetails(member *types.GenesisMember) string {
 	for _, key := range member.PaymentKeys {
 		details = append(details, "payment key "+view.FormatPaymentKey(key, apitypes.DescribeKeyLimits(member.KeyLimits, g.Decimals)))
 	}
+	for _, key := range g.OwnerHolders[member.Name] {
+		details = append(details, "holder "+key.String())
+	}
+	if key, hasKey := g.DecryptionKeys[member.Name]; hasKey {
+		details = append(details, "decryption key "+key.String())
+	}
 	return strings.Join(details, "; ")
 }
 

@@ -31,6 +31,10 @@ func changeEachField(t *testing.T, path string, value reflect.Value, visit func(
 	case kind == reflect.Slice || kind == reflect.Array:
 		changeEachField(t, path, value.Index(0), visit)
 		return
+	case kind == reflect.Map:
+		key, element := value.MapKeys()[0], reflect.New(value.Type().Elem()).Elem()
+		value.Set(reflect.MakeMap(value.Type()))
+		value.SetMapIndex(key, element)
 	case kind == reflect.Pointer:
 		changeEachField(t, path, value.Elem(), visit)
 		return
@@ -55,6 +59,8 @@ func TestGenesisCheckShowsEveryField(t *testing.T) {
 		RetiredVoteKeys:      []bls.PublicKey{{3}},
 	}
 	genesis.ArchiveNodes = []types.ArchiveNode{{Node: 1, FailureDomain: "north"}}
+	genesis.SetDecryptionKey(member.Name, types.PublicKey{4})
+	genesis.SetOwnerHolders(member.Name, []types.PublicKey{{5}})
 	genesis.MassRestartPercent = new(uint64(96))
 	formatWithoutHash := func() string {
 		var output bytes.Buffer

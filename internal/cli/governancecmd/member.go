@@ -15,7 +15,7 @@ import (
 func NewMemberCommand(a *app.App) *cobra.Command {
 	return app.NewGroup("member", "Admit and list members, and rotate their keys",
 		newAdmitCommand(a), newListMembersCommand(a), newMemberKeysCommand(a),
-		submit.NewMemberReadersCommand(a))
+		newSetDecryptionKeyCommand(a), newRemoveDecryptionKeyCommand(a), submit.NewMemberReadersCommand(a))
 }
 
 func newAdmitCommand(a *app.App) *cobra.Command {
@@ -25,6 +25,7 @@ func newAdmitCommand(a *app.App) *cobra.Command {
 		return app.WithExitCode(app.ExitUsage, types.ValidateMemberName(arguments[0]))
 	}
 	keycmd.AddPublicKeyFlag(o.Command, &o.Operation.OwnerKey, "owner-key", "owner key of the new member")
+	keycmd.AddDecryptionPublicKeyFlag(o.Command, &o.Operation.DecryptionKey)
 	keycmd.AddMemberFlags(o.Command, &o.Operation.PaymentKeys, &o.Operation.AccountCount)
 	return o.Command
 }

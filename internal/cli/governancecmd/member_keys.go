@@ -25,6 +25,7 @@ import (
 type keyChangeCommand struct {
 	*submit.OperationCommand
 	memberName, newOwnerKeyPath string
+	isNewOwnerKeyInToken        bool
 	limitedKeys                 []types.PublicKey
 	accounts                    []types.AccountRange
 	maxPerTransfer, maxPerDay   string
@@ -35,6 +36,14 @@ func newMemberKeysCommand(a *app.App) *cobra.Command {
 		"Show a member's keys, or change them and their limits with the owner key")}
 	k.Complete, k.MatchesEarlierEncoding = k.completeOperation, k.matchesEarlierKeyChange
 	k.RefuseFormerOwnerKeys()
+	buildTransaction := k.Build
+	k.Build = func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+		transaction, err := buildTransaction(genesis, member, id)
+		if err == nil && k.isNewOwnerKeyInToken {
+			err = checkOwnerKeyInToken(a, member)
+		}
+		return transaction, err
+	}
 	k.addFlags()
 	changeKeys := k.Run
 	k.Run = func(ctx context.Context, arguments []string) error {
@@ -64,7 +73,7 @@ func (k *keyChangeCommand) addFlags() {
 	flags := k.Flags()
 	// Showing keys needs no --key.
 	delete(flags.Lookup("key").Annotations, cobra.BashCompOneRequiredFlag)
-	flags.StringVar(&k.newOwnerKeyPath, "new-owner-key", "", "key `FILE` of the next owner key")
+	flags.StringVar(&k.newOwnerKeyPath, "new-owner-key", "", "key `FILE` or PKCS#11 URI of the next owner key")
 	keycmd.AddPublicKeysFlag(k.Command, &k.Operation.PaymentKeys, keycmd.ParseSingleKey, "add-payment-key", "payment key to add, with the given limits")
 	keycmd.AddPublicKeysFlag(k.Command, &k.Operation.RemovedKeys, keycmd.ParsePublicKey, "remove-payment-key", "payment key to revoke")
 	keycmd.AddPublicKeysFlag(k.Command, &k.limitedKeys, keycmd.ParsePublicKey, "limit-payment-key", "payment key that gets the given limits, and keeps its others")
@@ -83,6 +92,9 @@ func (k *keyChangeCommand) completeOperation(genesis *types.Genesis, member stri
 	if k.newOwnerKeyPath != "" {
 		// A mistyped public key would lock the member out, so the key itself is read.
 		key, err := keycmd.ReadMemberKey(k.newOwnerKeyPath)
+		if k.isNewOwnerKeyInToken = keycmd.IsInToken(key.Signer); k.isNewOwnerKeyInToken {
+			err = keycmd.CheckSigner(key.Signer)
+		}
 		if err != nil {
 			return fmt.Errorf("--new-owner-key: %w", err)
 		}

@@ -11,37 +11,64 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
+	"marlowe.example/marrow/internal/base/pkcs11"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/types"
 )
 
 func NewKeysCommand(a *app.App) *cobra.Command {
-	return app.NewGroup("keys", "Create and inspect owner, payment and cooperative keys",
+	return app.NewGroup("keys", "Create and inspect owner, payment, decryption and cooperative keys",
 		newGenerateKeyCommand(a), newEncryptKeyCommand(a), NewCombineKeysCommand(a),
-		a.NewCommand("show FILE", "Print the public key of a key file", func(_ context.Context, arguments []string) error { return printPublicKey(a, arguments[0]) }))
+		a.NewCommand("show FILE", "Print the public key of a key file or a PKCS#11 URI", func(_ context.Context, arguments []string) error { return printPublicKey(a, arguments[0]) }))
 }
 
 func newGenerateKeyCommand(a *app.App) *cobra.Command {
-	var shouldEncrypt bool
-	command := a.NewCommand("generate FILE", "Create a key file that only you can read, and print its public key", func(_ context.Context, arguments []string) error {
+	var shouldEncrypt, isForDecryption bool
+	const summary = "Create a key file that only you can read, or the key of a PKCS#11 URI, and print its public key"
+	command := a.NewCommand("generate FILE", summary, func(_ context.Context, arguments []string) error {
 		path := arguments[0]
-		passphrase, passphraseErr := ReadNewPassphrase(shouldEncrypt)
-		key, err := types.GenerateKey()
-		if err = errors.Join(err, passphraseErr); err != nil {
+		if pkcs11.IsURI(path) {
+			if shouldEncrypt {
+				return app.NewUsageError("--encrypt needs a file: the token's PIN protects its keys")
+			}
+			return generateTokenKey(a, path, isForDecryption)
+		}
+		passphrase, err := ReadNewPassphrase(shouldEncrypt)
+		if err != nil {
 			return err
 		}
-		if err := home.WriteSigningKey(path, key, passphrase); err != nil {
+		generateKey := generateSigningKey
+		if isForDecryption {
+			generateKey = generateDecryptionKey
+		}
+		if err := generateKey(path, passphrase); err != nil {
 			return explainExistingKey(path, err)
 		}
 		a.PrintNote("Created %s. Back it up, and share only its public key.", path)
 		return printPublicKey(a, path)
 	})
 	AddEncryptFlag(command, &shouldEncrypt)
+	command.Flags().BoolVar(&isForDecryption, "decryption", false, "create a key that reads payment details and cannot sign")
 	return command
 }
 
+func generateSigningKey(path, passphrase string) error {
+	key, err := types.GenerateKey()
+	if err != nil {
+		return err
+	}
+	return home.WriteSigningKey(path, key, passphrase)
+}
+
 func printPublicKey(a *app.App, path string) error {
+	if pkcs11.IsURI(path) {
+		info, err := openTokenKey(path, describeTokenKey)
+		if err != nil {
+			return err
+		}
+		return printKeyInfo(a, info)
+	}
 	file, err := home.ParseFile(path, home.ParseKeyFile)
 	if err != nil {
 		threshold, thresholdErr := ReadThresholdKey(path)
@@ -75,15 +102,15 @@ func ReadNewPassphrase(shouldEncrypt bool) (string, error) {
 	return passphrase, err
 }
 
-// ParsePublicKey accepts a public key in hexadecimal, or the path of a file that
+// ParsePublicKey accepts a public key in hexadecimal, a PKCS#11 URI, or the path of a file that
 // holds one or is a key file.
 func ParsePublicKey(text string) (types.PublicKey, error) {
-	return parseKeyArgument(text, decodePublicKeyFile)
+	return parseKeyArgument(text, home.SchemeEd25519, decodePublicKeyFile)
 }
 
 // ParseSingleKey is ParsePublicKey for a key that must sign by itself.
 func ParseSingleKey(text string) (types.PublicKey, error) {
-	key, err := parseKeyArgument(text, func(data []byte) (types.PublicKey, error) {
+	key, err := parseKeyArgument(text, home.SchemeEd25519, func(data []byte) (types.PublicKey, error) {
 		if threshold, _ := parseThresholdKey(data); threshold != nil {
 			return types.PublicKey{}, errors.New("a threshold key can only be an owner key")
 		}
@@ -95,11 +122,31 @@ func ParseSingleKey(text string) (types.PublicKey, error) {
 	return key, err
 }
 
-func parseKeyArgument(text string, decodeFile func([]byte) (types.PublicKey, error)) (key types.PublicKey, err error) {
-	if key.UnmarshalText([]byte(text)) != nil {
-		if key, err = home.ParseFile(text, decodeFile); err != nil {
-			return key, fmt.Errorf("expected 64 hexadecimal digits, a file with them, or an Ed25519 key file: %w", err)
+// parseKeyArgument refuses a key file or a token's key that has another scheme. A bare public key has none.
+func parseKeyArgument(text, scheme string, decodeFile func([]byte) (types.PublicKey, error)) (key types.PublicKey, err error) {
+	actualScheme := scheme
+	if pkcs11.IsURI(text) {
+		info, err := openTokenKey(text, describeTokenKey)
+		if err != nil {
+			return key, err
 		}
+		key, actualScheme = info.PublicKey, info.Scheme
+	} else if key.UnmarshalText([]byte(text)) != nil {
+		key, err = home.ParseFile(text, func(data []byte) (types.PublicKey, error) {
+			if file, err := home.ParseKeyFile(data); err == nil {
+				actualScheme = file.Scheme
+			} else if threshold, _ := parseThresholdKey(data); threshold != nil {
+				actualScheme = home.SchemeEd25519
+			}
+			return decodeFile(data)
+		})
+		if err != nil {
+			return key, fmt.Errorf("expected 64 hexadecimal digits, a file with them, a key file or a PKCS#11 URI: %w", err)
+		}
+	}
+	if actualScheme != scheme {
+		return key, fmt.Errorf("key scheme is %q, expected %q: 'marrow keys generate' creates a signing key, "+
+			"and with --decryption a decryption key", actualScheme, scheme)
 	}
 	return key, ed25519.ValidateKey(key)
 }
@@ -117,7 +164,7 @@ func decodePublicKeyFile(data []byte) (key types.PublicKey, err error) {
 	return key, err
 }
 
-const publicKeySyntax = ": a public `KEY` in hexadecimal, or a file with it"
+const publicKeySyntax = ": a public `KEY` in hexadecimal, or a file or PKCS#11 URI with it"
 
 // AddPublicKeyFlag adds a required flag.
 func AddPublicKeyFlag(command *cobra.Command, key *types.PublicKey, name, usage string) {

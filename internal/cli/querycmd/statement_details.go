@@ -67,7 +67,7 @@ func (r *detailsReader) readDetails(entry *client.Entry) (iso20022.Details, erro
 func (r *detailsReader) printFailures(p *app.Printer) {
 	if r.missingKeyCount > 0 {
 		p.PrintNote("%d entries lack their parties and remittance text, which are encrypted. "+
-			"Pass --key with the owner key of their time, or with one of its holders' keys.", r.missingKeyCount)
+			"Pass --key with the decryption key or the owner key of their time, or with one of its holders' keys.", r.missingKeyCount)
 	}
 	if r.malformedCount > 0 {
 		p.PrintNote("%d entries have malformed details: ask their payers for the parties.", r.malformedCount)

@@ -9,30 +9,40 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/types"
 )
 
 func NewWatchCommand(a *app.App) *cobra.Command {
 	var cursor string
+	var keyReferences []string
 	const summary = "Follow the finalized entries of an account, or of all in 'MEMBER/*', until Ctrl-C or --timeout"
 	command := a.NewCommand("watch ACCOUNT", summary, func(ctx context.Context, arguments []string) error {
 		selector, err := parseEntrySelector(a, arguments[0])
 		if err != nil {
 			return err
 		}
-		return a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error { return WatchEntries(ctx, a, c, selector, cursor) })
+		keys, err := keycmd.ReadDecryptionKeys(keyReferences)
+		if err != nil {
+			return err
+		}
+		return a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error {
+			return WatchEntries(ctx, a, c, selector, cursor, keys...)
+		})
 	})
 	command.Flags().StringVar(&cursor, "cursor", "", "start after this entry's `CURSOR`, or 'latest' for only new entries (default the first entry)")
+	keycmd.AddDecryptionKeysFlag(command, &keyReferences, "key", ", for the parties and remittance texts")
 	a.AddTimeZoneFlag(command)
 	return command
 }
 
-func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector types.AccountSelector, cursor string) error {
+func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector types.AccountSelector, cursor string, keys ...*details.Key) (err error) {
 	if err := a.SelectReadTrust(ctx, c); err != nil {
 		return err
 	}
-	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.IsJSON}
+	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.IsJSON || len(keys) > 0}
 	query.Account, query.Member = splitSelector(selector)
 	c.PrintsDisputed = true
 	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.
@@ -48,6 +58,11 @@ func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector t
 		table := tableStatement{selector, a.TimeZone}
 		printEntry = func(entry *client.Entry) error { return table.writeEntry(a, entry) }
 		if err := table.writeHeader(a, ""); err != nil {
+			return err
+		}
+	}
+	if len(keys) > 0 {
+		if printEntry, err = addDetailsPrinter(ctx, a, c, selector.Member, keys, printEntry); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
@@ -59,7 +60,8 @@ func LoadReaders(genesis *types.Genesis, path string) (run.Readers, error) {
 	}
 	readers := run.Readers{}
 	for _, member := range genesis.ListMembers() {
-		readers[member.Name] = []types.PublicKey{member.OwnerKey}
+		founder := ledger.Member{OwnerKey: member.OwnerKey, OwnerHolders: genesis.OwnerHolders[member.Name], DecryptionKey: genesis.DecryptionKeys[member.Name]}
+		readers[member.Name] = founder.ListReaders()
 	}
 	return readers, nil
 }

@@ -68,7 +68,8 @@ func ReportNewState(ctx context.Context, a *app.App, c *app.Connection, receipt 
 
 func describeNewState(ctx context.Context, c *app.Connection, result *ItemResult) error {
 	switch result.Operation.Kind {
-	case types.OperationAdmitMember, types.OperationSetKeys, types.OperationChangeKeys, types.OperationOpenAccounts:
+	case types.OperationAdmitMember, types.OperationSetKeys, types.OperationChangeKeys, types.OperationOpenAccounts,
+		types.OperationSetDecryptionKey:
 		return describeMember(ctx, c, result)
 	case types.OperationCreateProposal, types.OperationApproveProposal, types.OperationObjectToProposal,
 		types.OperationOverruleObjection, types.OperationWithdrawProposal:

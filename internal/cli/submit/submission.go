@@ -64,7 +64,7 @@ func (s *Submission) buildValidTransaction(genesis *types.Genesis, member *clien
 func ReadSigningKey(path string) (types.Signer, error) {
 	key, err := keycmd.ReadMemberKey(path)
 	if err != nil {
-		return nil, fmt.Errorf("--key must be a file from 'marrow keys generate': %w", err)
+		return nil, fmt.Errorf("--key must be a file or a PKCS#11 URI from 'marrow keys generate': %w", err)
 	}
 	if key.Signer == nil {
 		return nil, fmt.Errorf("%s is a threshold key: create a file for its holders with --sign-only or 'marrow tx sign', and pass it to 'marrow tx approve'", path)
@@ -73,7 +73,7 @@ func ReadSigningKey(path string) (types.Signer, error) {
 }
 
 func AddKeyFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "key", "", "`FILE` with the signing key, which identifies the member")
+	command.Flags().StringVar(path, "key", "", "`FILE` or PKCS#11 URI with the signing key, which identifies the member")
 	app.RequireFlags(command, "key")
 }
 

@@ -60,7 +60,7 @@ func NewApproveCommand(a *app.App) *cobra.Command {
 		}
 		return printApprovalRequest(a, genesis, transaction, documents[0].LegacyPayments)
 	})
-	command.Flags().StringVar(&keyPath, "key", "", "`FILE` with the holder's own key")
+	command.Flags().StringVar(&keyPath, "key", "", "`FILE` or PKCS#11 URI with the holder's own key")
 	app.RequireFlags(command, "key")
 	return command
 }

@@ -15,6 +15,9 @@ func PrintMember(a *app.App, member *client.Member) {
 	for _, key := range member.PaymentKeys {
 		rows = append(rows, app.Row{"Payment key:", FormatPaymentKey(key, member.KeyLimits)})
 	}
+	if member.DecryptionKey != (types.PublicKey{}) {
+		rows = append(rows, app.Row{"Decryption key:", member.DecryptionKey})
+	}
 	if member.IsSuspended {
 		rows = append(rows, app.Row{"Suspended:", "it cannot pay until a resume proposal passes"})
 	}

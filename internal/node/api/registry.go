@@ -17,7 +17,7 @@ func (s *Server) describeMember(registry *ledger.Registry, member *ledger.Member
 	}
 	return apitypes.Member{
 		Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: append([]types.PublicKey{}, member.PaymentKeys...),
-		AccountCount: member.AccountCount, KeyLimits: limits,
+		AccountCount: member.AccountCount, KeyLimits: limits, DecryptionKey: member.DecryptionKey,
 		IsSuspended: member.IsSuspended, IsSponsored: member.IsSponsored, ApprovedStake: s.formatAmount(member.ApprovedStake),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -25,6 +26,7 @@ var decryptersByVersion = map[int]func(encrypted []byte, passphrase string) ([]b
 // The values of KeyFile.Scheme.
 const (
 	SchemeEd25519 = "ed25519"
+	SchemeX25519  = "x25519"
 	SchemeBLS     = "bls12-381"
 )
 
@@ -33,7 +35,7 @@ type KeyFile struct {
 	Version   int    `json:"version"`
 	Scheme    string `json:"scheme"`
 	PublicKey string `json:"public_key"`
-	// SecretKey is the Ed25519 seed or the BLS scalar, in hexadecimal.
+	// SecretKey is the Ed25519 seed, the X25519 private key or the BLS scalar, in hexadecimal.
 	SecretKey string `json:"secret_key,omitempty"`
 	// EncryptedSecretKey is SecretKey under a passphrase.
 	EncryptedSecretKey []byte `json:"encrypted_secret_key,omitempty"`
@@ -77,28 +79,46 @@ func WriteValidatorKey(path string, key *bls.SecretKey, passphrase string) error
 }
 
 func readKey[Key interface{ PublicKey() Public }, Public fmt.Stringer](path, scheme string, derive func([32]byte) (Key, error)) (Key, error) {
-	var none Key
-	if err := checkPrivate(path); err != nil {
+	var key, none Key
+	err := readSecret(path, []string{scheme}, func(_ string, secret [32]byte) (_ string, err error) {
+		if key, err = derive(secret); err != nil {
+			return "", err
+		}
+		return key.PublicKey().String(), nil
+	})
+	if err != nil {
 		return none, err
 	}
-	return ParseFile(path, func(data []byte) (Key, error) {
+	return key, nil
+}
+
+// readSecret passes the secret of a file with one of schemes to derive, which returns its public key.
+func readSecret(path string, schemes []string, derive func(scheme string, secret [32]byte) (string, error)) error {
+	if err := checkPrivate(path); err != nil {
+		return err
+	}
+	_, err := ParseFile(path, func(data []byte) (*KeyFile, error) {
 		file, err := ParseKeyFile(data)
-		if err != nil {
-			return none, err
-		}
-		if file.Scheme != scheme {
-			return none, fmt.Errorf("key scheme is %q, expected %q", file.Scheme, scheme)
+		switch {
+		case err != nil:
+			return nil, err
+		case slices.Contains(schemes, file.Scheme):
+		case file.Scheme == SchemeX25519:
+			return nil, errors.New("it is a decryption key, which cannot sign")
+		default:
+			return nil, fmt.Errorf("key scheme is %q, expected %q", file.Scheme, schemes[0])
 		}
 		secret, err := file.decodeSecret(path)
 		if err != nil {
-			return none, fmt.Errorf("secret key: %w", err)
+			return nil, fmt.Errorf("secret key: %w", err)
 		}
-		key, err := derive(secret)
-		if err == nil && key.PublicKey().String() != file.PublicKey {
-			return none, errors.New("secret key does not match public_key")
+		publicKey, err := derive(file.Scheme, secret)
+		if err == nil && publicKey != file.PublicKey {
+			err = errors.New("secret key does not match public_key")
 		}
-		return key, err
+		return file, err
 	})
+	return err
 }
 
 func (f *KeyFile) decodeSecret(path string) (secret [32]byte, err error) {

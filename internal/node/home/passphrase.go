@@ -22,12 +22,8 @@ func ReadPassphrase(prompt string) (string, error) {
 	var err error
 	if path := os.Getenv(PassphraseFileVariable); path != "" {
 		data, err = os.ReadFile(path)
-	} else if input := int(os.Stdin.Fd()); term.IsTerminal(input) {
-		fmt.Fprintf(os.Stderr, "%s: ", prompt)
-		data, err = readHiddenLine(input)
-		fmt.Fprintln(os.Stderr)
-	} else {
-		err = fmt.Errorf("standard input is not a terminal and %s is not set", PassphraseFileVariable)
+	} else if data, err = PromptSecret(prompt); errors.Is(err, ErrNoTerminal) {
+		err = fmt.Errorf("%w and %s is not set", err, PassphraseFileVariable)
 	}
 	if err != nil {
 		return "", fmt.Errorf("read passphrase: %w", err)
@@ -37,6 +33,20 @@ func ReadPassphrase(prompt string) (string, error) {
 		return "", errors.New("passphrase is empty")
 	}
 	return passphrase, nil
+}
+
+// ErrNoTerminal is an error of PromptSecret.
+var ErrNoTerminal = errors.New("standard input is not a terminal")
+
+// PromptSecret reads a line from the terminal without showing it.
+func PromptSecret(prompt string) ([]byte, error) {
+	input := int(os.Stdin.Fd())
+	if !term.IsTerminal(input) {
+		return nil, ErrNoTerminal
+	}
+	fmt.Fprintf(os.Stderr, "%s: ", prompt)
+	defer fmt.Fprintln(os.Stderr)
+	return readHiddenLine(input)
 }
 
 // readHiddenLine fails on SIGINT or SIGTERM, which the commands catch and term.ReadPassword does not notice.

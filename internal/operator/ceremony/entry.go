@@ -26,6 +26,8 @@ type Firm struct {
 	OwnerKey     types.PublicKey   `json:"owner_key"`
 	PaymentKeys  []types.PublicKey `json:"payment_keys,omitempty"`
 	AccountCount uint32            `json:"account_count"`
+	// DecryptionKey is optional.
+	DecryptionKey types.PublicKey `json:"decryption_key,omitzero"`
 	// Balance is that of account 0. The other accounts start empty.
 	Balance string `json:"balance"`
 	// Validator is nil for a firm that runs none.
@@ -92,6 +94,9 @@ func (f *Firm) validate() error {
 	problems := []error{types.ValidateMemberName(f.Name), checkAmountSyntax("balance", f.Balance)}
 	if f.Name == types.TreasuryMember || f.Name == types.DepositMember {
 		problems = append(problems, fmt.Errorf("member name %q is reserved", f.Name))
+	}
+	if f.DecryptionKey != (types.PublicKey{}) {
+		problems = append(problems, types.CheckDecryptionKey(f.DecryptionKey, append([]types.PublicKey{f.OwnerKey}, f.PaymentKeys...)))
 	}
 	if f.AccountCount == 0 {
 		problems = append(problems, errors.New("account count must be positive"))

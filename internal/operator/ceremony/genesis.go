@@ -14,7 +14,7 @@ import (
 // They are sorted by name, so the order of entries does not affect the hash.
 func BuildGenesis(parameters types.Genesis, entries []*Entry) (*types.Genesis, error) {
 	genesis := &parameters
-	genesis.Members, genesis.Validators = nil, nil
+	genesis.Members, genesis.Validators, genesis.DecryptionKeys, genesis.OwnerHolders = nil, nil, nil, nil
 	for _, entry := range slices.SortedFunc(slices.Values(entries), func(left, right *Entry) int { return cmp.Compare(left.Name, right.Name) }) {
 		if err := appendFirm(genesis, &entry.Firm); err != nil {
 			return nil, err
@@ -32,6 +32,7 @@ func appendFirm(genesis *types.Genesis, firm *Firm) error {
 	genesis.Members = append(genesis.Members, types.GenesisMember{
 		Name: firm.Name, OwnerKey: firm.OwnerKey, PaymentKeys: firm.PaymentKeys, AccountCount: firm.AccountCount, Balance: balance,
 	})
+	genesis.SetDecryptionKey(firm.Name, firm.DecryptionKey)
 	if v := firm.Validator; v != nil {
 		deposit, depositErr := parseDeposit(genesis, v.Deposit)
 		err = errors.Join(err, depositErr)
@@ -60,13 +61,14 @@ func CheckEntry(genesis *types.Genesis, entry *Entry) error {
 	actual, expected := *genesis, *genesis
 	actual.Members = slices.DeleteFunc(slices.Clone(genesis.Members), func(member types.GenesisMember) bool { return member.Name != entry.Name })
 	actual.Validators = slices.DeleteFunc(slices.Clone(genesis.Validators), func(v types.GenesisValidator) bool { return v.Member != entry.Name })
-	expected.Members, expected.Validators = nil, nil
+	actual.DecryptionKeys, expected.DecryptionKeys, expected.Members, expected.Validators = nil, nil, nil, nil
+	actual.SetDecryptionKey(entry.Name, genesis.DecryptionKeys[entry.Name])
 	if err := appendFirm(&expected, &entry.Firm); err != nil {
 		return err
 	}
 	if actual.Hash() != expected.Hash() {
-		return fmt.Errorf("the genesis does not match the entry of %s:\n  genesis: %+v %+v\n  entry:   %+v %+v",
-			entry.Name, actual.Members, actual.Validators, expected.Members, expected.Validators)
+		return fmt.Errorf("the genesis does not match the entry of %s:\n  genesis: %+v %+v %v\n  entry:   %+v %+v %v", entry.Name,
+			actual.Members, actual.Validators, actual.DecryptionKeys, expected.Members, expected.Validators, expected.DecryptionKeys)
 	}
 	return nil
 }

@@ -133,6 +133,7 @@ func (b *Branches) resolveAuthority(agreedKeys map[string]types.PublicKey) error
 			b.revocations.AddTransportKey(grant.signer.member, grant.TransportKey)
 			if grant.height <= branch.commonHeight {
 				b.revocations.AddPaymentKeys(grant.signer.member, grant.listMemberKeys())
+				b.revocations.AddDecryptionKey(grant.signer.member, grant.DecryptionKey)
 			}
 		}
 	}

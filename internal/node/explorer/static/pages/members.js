@@ -35,6 +35,7 @@ export async function renderMember(parameters) {
       'All entries': renderAccountLink(`${member.name}/*`),
       'Owner key': renderCode(member.owner_key),
       'Payment keys': member.payment_keys.length > 0 ? member.payment_keys.map((key) => createElement('div', {}, renderCode(key))) : 'None',
+      'Decryption key': member.decryption_key ? renderCode(member.decryption_key) : 'None',
     })),
     member.key_limits?.map((limit) => renderCard('Key limit', renderOperation(limit))),
     renderCard('Validators', renderTable(validators.filter((validator) => validator.member === member.name), [

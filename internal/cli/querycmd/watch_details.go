@@ -1,0 +1,45 @@
+package querycmd
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/client/details"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/payment/iso20022"
+)
+
+// decryptedEntry is a line of "watch --json --key".
+type decryptedEntry struct {
+	*client.Entry
+	DecryptedDetails iso20022.Details `json:"decrypted_details,omitempty"`
+}
+
+// addDetailsPrinter returns printEntry, extended by the details that keys decrypt.
+func addDetailsPrinter(
+	ctx context.Context, a *app.App, c *app.Connection, member string, keys []*details.Key, printEntry func(*client.Entry) error,
+) (func(*client.Entry) error, error) {
+	reader, err := newDetailsReader(ctx, c, member, keys)
+	if err != nil {
+		return nil, err
+	}
+	return func(entry *client.Entry) error {
+		decrypted, err := reader.readDetails(entry)
+		if err != nil {
+			return err
+		}
+		if a.IsJSON {
+			return json.NewEncoder(a).Encode(decryptedEntry{entry, decrypted})
+		}
+		if err := printEntry(entry); err != nil {
+			return err
+		}
+		for _, path := range slices.Sorted(maps.Keys(decrypted)) {
+			a.PrintLine("    %s: %s", path, decrypted[path])
+		}
+		return nil
+	}, nil
+}
