@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
 
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/types"
@@ -66,7 +67,10 @@ func isBankIdentifier(text string) bool {
 func newDirectoryKey(bank, identifier string) directoryKey {
 	normalizeText := func(text string, mayBeBIC bool) string {
 		const branchBICBytes = 11
-		if text = strings.ToUpper(strings.Join(strings.Fields(text), "")); mayBeBIC && len(text) == branchBICBytes {
+		if strings.ContainsFunc(text, unicode.IsSpace) {
+			text = strings.Join(strings.Fields(text), "")
+		}
+		if text = strings.ToUpper(text); mayBeBIC && len(text) == branchBICBytes {
 			return strings.TrimSuffix(text, "XXX")
 		}
 		return text

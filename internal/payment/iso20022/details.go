@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -44,14 +45,18 @@ func buildDetailPaths() []string {
 	return append(paths, strings.Fields(strings.ReplaceAll(partyPaths, "%", "Cdtr"))...)
 }
 
+func isRepeatablePath(path string) bool {
+	return strings.HasPrefix(path, "RmtInf/") || strings.HasSuffix(path, "/AdrLine")
+}
+
 // encodeDetails returns the plaintext of a payment's details.
 func (f fields) encodeDetails() []byte {
 	const typicalBytes = 512
 	encoded := make([]byte, 0, typicalBytes)
 	for code, path := range detailPaths {
 		if text := f[path]; text != "" {
-			if repeats := f[path+repeatsSuffix]; repeats != "" {
-				text = repeats
+			if isRepeatablePath(path) {
+				text = cmp.Or(f[path+repeatsSuffix], text)
 			}
 			encoded = append(append(append(encoded, byte(code)), text...), fieldTerminator...)
 		}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"strings"
+	"sync"
 
 	"marlowe.example/marrow/client/details"
 )
@@ -38,6 +39,14 @@ func (e *missingElementError) Error() string {
 // fields maps the path of each element that pathRules marks as used to its text, and
 // PATH/@Ccy to its currency. The path omits GrpHdr.
 type fields map[string]string
+
+var fieldsPool = sync.Pool{New: func() any { return fields{} }}
+
+// releaseMemory lets readFields reuse f.
+func (f fields) releaseMemory() {
+	clear(f)
+	fieldsPool.Put(f)
+}
 
 func (f fields) hasElement(path string) bool {
 	_, isPresent := f[path]
@@ -81,7 +90,8 @@ func (f fields) addText(path, text string, isRepeatable bool) error {
 // elementReader collects fields from tokens. xml.Unmarshal would silently keep
 // the last of two amounts.
 type elementReader struct {
-	nextToken  func() token
+	// nextToken returns a token that is valid until its next call.
+	nextToken  func() *token
 	rules      map[string]pathRule
 	lineNumber int
 	// path is that of the current element, with a leading slash.
@@ -91,20 +101,21 @@ type elementReader struct {
 }
 
 // parseElements calls read with a reader of data, and adds the line number to its error.
-func parseElements(data []byte, read func(*elementReader) error) error {
+// With stopsAtDocument, read must return at the start tag of Document.
+func parseElements(data []byte, stopsAtDocument bool, read func(*elementReader) error) error {
 	s := scannerPool.Get().(*scanner)
 	defer scannerPool.Put(s)
-	if len(data) > maxScannedBytes || !s.scanDocument(string(data)) {
+	if len(data) > maxScannedBytes || !s.scanDocument(string(data), stopsAtDocument) {
 		return readElements(newTokenDecoder(bytes.NewReader(data)).decodeToken, read)
 	}
 	index := -1
-	return readElements(func() token {
+	return readElements(func() *token {
 		index = min(index+1, len(s.tokens)-1)
-		return s.tokens[index]
+		return &s.tokens[index]
 	}, read)
 }
 
-func readElements(nextToken func() token, read func(*elementReader) error) error {
+func readElements(nextToken func() *token, read func(*elementReader) error) error {
 	const typicalPathBytes = 64
 	r := &elementReader{nextToken: nextToken, rules: pathRules, path: make([]byte, 0, typicalPathBytes)}
 	if err := read(r); err != nil {
@@ -113,14 +124,14 @@ func readElements(nextToken func() token, read func(*elementReader) error) error
 	return nil
 }
 
-func (r *elementReader) readToken() token {
+func (r *elementReader) readToken() *token {
 	next := r.nextToken()
 	r.lineNumber = next.lineNumber
 	return next
 }
 
 // findElement skips the envelope up to the next element called name, and returns its start tag.
-func (r *elementReader) findElement(name string) (token, error) {
+func (r *elementReader) findElement(name string) (*token, error) {
 	for {
 		switch next := r.readToken(); {
 		case errors.Is(next.err, io.EOF):
@@ -176,8 +187,7 @@ func (r *elementReader) checkEnvelopeElement(name string) error {
 // readFields reads to the end of the current element. At each child called
 // childName it calls readChild, which must consume the child, with the fields so far.
 func (r *elementReader) readFields(childName string, readChild func(fields) error) (fields, error) {
-	const typicalFieldCount = 48
-	values, hasChild := make(fields, typicalFieldCount), false
+	values, hasChild := fieldsPool.Get().(fields), false
 	_, err := r.readContent(func(start token) (err error) {
 		fieldCount := len(values)
 		switch start.text {
@@ -228,7 +238,7 @@ func (r *elementReader) readContent(readChild func(token) error) (text string, e
 	for err == nil {
 		switch next := r.readToken(); {
 		case next.kind == tokenStart:
-			err = readChild(next)
+			err = readChild(*next)
 		case next.kind == tokenText && text == "":
 			text = next.text
 		case next.kind == tokenText:

@@ -17,6 +17,8 @@ const (
 var (
 	// identifyingElements say whom a payment is between, or what it is for. All their descendants count.
 	identifyingElements = strings.Fields("RmtInf RltdRmtInf Purp Tax UltmtDbtr UltmtCdtr Dbtr Cdtr")
+	// digestKeys has the key in fields of each of identifyingElements.
+	digestKeys = strings.Fields(digestKeyPrefix + strings.Join(identifyingElements, " "+digestKeyPrefix))
 	// undigestedPaths are the prefixes of the descendants that Payment has in its other fields.
 	undigestedPaths = append([]string{"RmtInf/Ustrd", "RmtInf/Strd/CdtrRefInf/", documentNumberPath}, namePaths...)
 )
@@ -27,15 +29,20 @@ func (f fields) addIdentifyingText(path []byte, text string) {
 		return
 	}
 	ancestor, _, _ := bytes.Cut(path, []byte("/"))
-	hasPrefix := func(prefix string) bool { return bytes.HasPrefix(path, []byte(prefix)) }
-	if slices.Contains(identifyingElements, string(ancestor)) && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
-		key := digestKeyPrefix + string(ancestor)
+	hasPrefix := func(prefix string) bool { return len(path) >= len(prefix) && string(path[:len(prefix)]) == prefix }
+	if index := slices.Index(identifyingElements, string(ancestor)); index >= 0 && !slices.ContainsFunc(undigestedPaths, hasPrefix) {
+		key := digestKeys[index]
 		f[key] = hashTexts(f[key], string(path), text)
 	}
 }
 
 func hashTexts(texts ...string) string {
-	digest := sha256.Sum256([]byte(strings.Join(texts, fieldTerminator)))
+	const typicalBytes = 256
+	joined := make([]byte, 0, typicalBytes)
+	for _, text := range texts {
+		joined = append(append(joined, text...), fieldTerminator...)
+	}
+	digest := sha256.Sum256(joined[:len(joined)-len(fieldTerminator)])
 	return string(digest[:])
 }
 
@@ -51,9 +58,9 @@ func (f fields) computeExtraDigest(p *Payment) string {
 			texts = append(texts, party.Role, party.AccountNumber)
 		}
 	}
-	for _, element := range identifyingElements {
+	for index, element := range identifyingElements {
 		hasAccount := (element == debtorPaths.element && p.Debtor.hasAccount()) || (element == creditorPaths.element && p.Creditor.hasAccount())
-		if digest := f[digestKeyPrefix+element]; digest != "" && !hasAccount {
+		if digest := f[digestKeys[index]]; digest != "" && !hasAccount {
 			texts = append(texts, digest)
 		}
 	}

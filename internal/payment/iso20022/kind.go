@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // Kind is a message type, without its variant and version.
@@ -68,12 +69,7 @@ type messageType struct {
 // parseNamespace fails unless namespace is that of a readable message.
 func parseNamespace(namespace string) (t messageType, err error) {
 	const kindLength, versionIndex = len(KindReturn), len("pacs.004.001.")
-	start := len(namespacePrefix)
-	// The pattern takes a microsecond for each 25 bytes that it skips.
-	if len(namespace) < start || namespace[:start] != namespacePrefix {
-		start = 0
-	}
-	if t.Name = messageNamePattern.FindString(namespace[start:]); t.Name != "" {
+	if t.Name = messageNamePattern.FindString(strings.TrimPrefix(namespace, namespacePrefix)); t.Name != "" {
 		t.Kind = Kind(t.Name[:kindLength])
 		t.version, _ = strconv.Atoi(t.Name[versionIndex:]) // The pattern has matched two digits.
 	}
@@ -90,7 +86,7 @@ func parseNamespace(namespace string) (t messageType, err error) {
 
 // DetectKind returns the kind of the message in data, or an error if this package cannot read that kind or version.
 func DetectKind(data []byte) (kind Kind, err error) {
-	err = parseElements(data, func(r *elementReader) error {
+	err = parseElements(data, true, func(r *elementReader) error {
 		t, err := r.readMessageType()
 		kind = t.Kind
 		return err

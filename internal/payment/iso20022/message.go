@@ -9,7 +9,6 @@ import (
 	"io"
 	"maps"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,7 +39,9 @@ type batch struct {
 // totals are the control values of a batch or of the message.
 type totals struct {
 	count int
-	sum   big.Rat
+	// firstAmount is not in laterSum, so a message with one payment needs no arithmetic.
+	firstAmount string
+	laterSum    big.Rat
 }
 
 type messageReader struct {
@@ -62,11 +63,13 @@ func Read(input io.Reader, visit func(*Payment)) (*Message, error) {
 	pullToken, stop := prefetch.Pull(newTokenDecoder(input).yieldTokens, batchTokens)
 	defer stop()
 	r := &messageReader{visit: visit}
-	return r.getResult(readElements(func() token {
-		if next, isValid := pullToken(); isValid {
-			return next
+	var current token
+	return r.getResult(readElements(func() *token {
+		var isValid bool
+		if current, isValid = pullToken(); !isValid {
+			current.err = io.EOF
 		}
-		return token{err: io.EOF}
+		return &current
 	}, r.readDocument))
 }
 
@@ -76,7 +79,7 @@ func Parse(data []byte, visit func(*Payment)) (*Message, error) {
 		return Read(bytes.NewReader(data), visit)
 	}
 	r := &messageReader{visit: visit}
-	return r.getResult(parseElements(data, r.readDocument))
+	return r.getResult(parseElements(data, false, r.readDocument))
 }
 
 func (r *messageReader) getResult(readErr error) (*Message, error) {
@@ -108,6 +111,7 @@ func (r *messageReader) readDocument(elements *elementReader) (err error) {
 	r.ID = header["MsgId"]
 	r.controlErr = cmp.Or(header.checkPresent("MsgId", "NbOfTxs"), r.messageTotals.checkFields("GrpHdr", header),
 		r.controlErr, header.checkSupported())
+	header.releaseMemory()
 	return r.checkEnd()
 }
 
@@ -149,6 +153,7 @@ func (r *messageReader) readPayment(parent fields) error {
 			"and accounts: shorten those, or split the message", baseInheritedBytes>>20, inheritedBytesPerPayment)
 	}
 	payment := newPayment(r.messageType, parent, own)
+	own.releaseMemory()
 	payment.LineNumber = lineNumber
 	if r.messageTotals.addAmount(payment.Amount); !r.isInterbank() {
 		r.batchTotals.addAmount(payment.Amount)
@@ -172,9 +177,10 @@ const MaxPayments = 2_000_000
 
 // addAmount counts a payment. It sums text only if that is a decimal number.
 func (t *totals) addAmount(text string) {
-	t.count++
-	if amount := parseDecimal(text); amount != nil {
-		t.sum.Add(&t.sum, amount)
+	if t.count++; t.count == 1 {
+		t.firstAmount = text
+	} else if amount := parseDecimal(text); amount != nil {
+		t.laterSum.Add(&t.laterSum, amount)
 	}
 }
 
@@ -189,10 +195,15 @@ func (t *totals) checkFields(location string, header fields) error {
 	}
 	for _, path := range []string{"CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"} {
 		text, isPresent := header[path]
-		if sum := parseDecimal(text); isPresent && (sum == nil || sum.Cmp(&t.sum) != 0) {
+		if !isPresent || (t.count == 1 && text == t.firstAmount && isDecimal(text)) {
+			continue
+		}
+		sum := cmp.Or(parseDecimal(t.firstAmount), new(big.Rat))
+		sum.Add(sum, &t.laterSum)
+		if stated := parseDecimal(text); stated == nil || stated.Cmp(sum) != 0 {
 			_, fraction, _ := strings.Cut(text, ".")
-			precision, _ := t.sum.FloatPrec()
-			actual := t.sum.FloatString(max(precision, min(len(fraction), maxDecimalDigits)))
+			precision, _ := sum.FloatPrec()
+			actual := sum.FloatString(max(precision, min(len(fraction), maxDecimalDigits)))
 			return fmt.Errorf("%s has the control sum %s %.32q, but its amounts add up to %s", location, path, text, actual)
 		}
 	}
@@ -201,11 +212,17 @@ func (t *totals) checkFields(location string, header fields) error {
 
 const maxDecimalDigits = 40
 
-var decimalPattern = regexp.MustCompile(`^\+?(\d+\.?\d*|\.\d+)$`)
+// isDecimal reports whether text is a non-negative xs:decimal.
+func isDecimal(text string) bool {
+	whole, fraction, _ := strings.Cut(strings.TrimPrefix(text, "+"), ".")
+	isNotDigit := func(character rune) bool { return character < '0' || character > '9' }
+	return len(text) <= maxDecimalDigits && len(whole)+len(fraction) > 0 &&
+		!strings.ContainsFunc(whole, isNotDigit) && !strings.ContainsFunc(fraction, isNotDigit)
+}
 
-// parseDecimal returns nil unless text is a non-negative xs:decimal.
+// parseDecimal returns nil unless isDecimal holds for text.
 func parseDecimal(text string) *big.Rat {
-	if len(text) > maxDecimalDigits || !decimalPattern.MatchString(text) {
+	if !isDecimal(text) {
 		return nil
 	}
 	value, _ := new(big.Rat).SetString(text)

@@ -109,7 +109,7 @@ func buildPathRules() map[string]pathRule {
 		}
 	}
 	for _, path := range used {
-		rules[path] = pathRule{path: path, isRepeatable: strings.HasPrefix(path, "RmtInf/") || strings.HasSuffix(path, "/AdrLine")}
+		rules[path] = pathRule{path: path, isRepeatable: isRepeatablePath(path)}
 	}
 	for _, path := range informational {
 		rules[path] = pathRule{path: rules[path].path, isInformational: true}

@@ -172,7 +172,7 @@ func (p *Payment) checkSyntax(own fields) error {
 	if len(p.Details) > details.MaxPlaintextBytes {
 		return fmt.Errorf("the parties, references and remittance texts exceed %d bytes", details.MaxPlaintextBytes)
 	}
-	if parseDecimal(p.Amount) == nil {
+	if !isDecimal(p.Amount) {
 		return fmt.Errorf("amount %.48q is not a decimal number such as 1250.50", p.Amount)
 	}
 	return nil

@@ -59,7 +59,7 @@ func ParseRequest(data []byte) (*Request, error) {
 		return nil, fmt.Errorf("the message has %d bytes, and the limit is %d: split it", len(data), MaxRequestBytes)
 	}
 	var r requestReader
-	if err := parseElements(data, r.readDocument); err != nil {
+	if err := parseElements(data, false, r.readDocument); err != nil {
 		return nil, err
 	}
 	return &r.Request, nil

@@ -12,6 +12,8 @@ import (
 // maxScannedBytes bounds the input of a scanner, which holds all its tokens at once.
 const maxScannedBytes = 64 << 10
 
+const usualDeclaration = `<?xml version="1.0" encoding="UTF-8"?>`
+
 var (
 	declarationPattern = regexp.MustCompile(
 		`^<\?xml version=("1\.0"|'1\.0')( encoding=("(?i:utf-8)"|'(?i:utf-8)'))?( standalone=("yes"|"no"|'yes'|'no'))? ?\?>`)
@@ -31,10 +33,13 @@ type scanner struct {
 }
 
 // scanDocument sets s.tokens, which share the memory of input. It reports false if it declines input.
-func (s *scanner) scanDocument(input string) bool {
+// With stopsAtDocument, the start tag of Document is the last token.
+func (s *scanner) scanDocument(input string, stopsAtDocument bool) bool {
 	s.rest, s.lineNumber = strings.TrimPrefix(input, byteOrderMarkUTF8), 1
 	s.tokens, s.openNames = s.tokens[:0], s.openNames[:0]
-	s.rest = s.rest[len(declarationPattern.FindString(s.rest[:strings.IndexByte(s.rest, '>')+1])):]
+	if !s.skipPrefix(usualDeclaration) {
+		s.skipPrefix(declarationPattern.FindString(s.rest))
+	}
 	for s.scanText() {
 		switch {
 		case s.rest == "":
@@ -46,6 +51,8 @@ func (s *scanner) scanDocument(input string) bool {
 			}
 		case !s.skipPrefix("<") || !s.scanStartTag():
 			return false
+		case stopsAtDocument && s.tokens[len(s.tokens)-1].text == documentElement:
+			return true
 		}
 	}
 	return false

@@ -15,7 +15,7 @@ func TestScannerAcceptsWhatHubsGenerate(t *testing.T) {
 		"references": strings.NewReplacer("ü", "&#252;", "ß", "&#xDF;", `"`, "'", "UTF-8", "utf-8").Replace(message),
 		"prefix":     `<a><p:Document xmlns:p="urn:x"><p:b/></p:Document></a>`,
 	} {
-		if !new(scanner).scanDocument(text) {
+		if !new(scanner).scanDocument(text, false) {
 			t.Errorf("%s: the scanner declines the message", name)
 		}
 		compareTokens(t, text)
@@ -25,7 +25,7 @@ func TestScannerAcceptsWhatHubsGenerate(t *testing.T) {
 func compareTokens(t *testing.T, text string) {
 	t.Helper()
 	var s scanner
-	if len(text) > maxScannedBytes || !s.scanDocument(text) {
+	if len(text) > maxScannedBytes || !s.scanDocument(text, false) {
 		return
 	}
 	if expected := slices.Collect(newTokenDecoder(strings.NewReader(text)).yieldTokens); !reflect.DeepEqual(s.tokens, expected) {

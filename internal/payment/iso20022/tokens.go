@@ -46,6 +46,7 @@ type tokenDecoder struct {
 	decoder    *xml.Decoder
 	limited    io.LimitedReader
 	followsTag bool
+	current    token
 }
 
 // newTokenDecoder lets a byte-order mark override the XML declaration (RFC 7303).
@@ -63,8 +64,9 @@ func newTokenDecoder(input io.Reader) *tokenDecoder {
 	return d
 }
 
-// decodeToken returns the next token, which stays valid.
-func (d *tokenDecoder) decodeToken() (result token) {
+// decodeToken returns the next token, which the next call overwrites.
+func (d *tokenDecoder) decodeToken() *token {
+	var result token
 	for {
 		decoded, err := d.decoder.Token()
 		switch decoded := decoded.(type) {
@@ -86,14 +88,15 @@ func (d *tokenDecoder) decodeToken() (result token) {
 		}
 		d.followsTag = result.kind != tokenText
 		result.lineNumber, _ = d.decoder.InputPos()
-		return result
+		d.current = result
+		return &d.current
 	}
 }
 
 // yieldTokens yields the tokens up to and including the first error.
 func (d *tokenDecoder) yieldTokens(yield func(token) bool) {
 	for {
-		if next := d.decodeToken(); !yield(next) || next.err != nil {
+		if next := d.decodeToken(); !yield(*next) || next.err != nil {
 			return
 		}
 	}
