@@ -11,9 +11,10 @@ import (
 
 // Codes of the answer to a recall.
 const (
-	recallAccepted  = "ACCR"
-	recallRejected  = "RJCR"
-	recallConfirmed = "CNCL"
+	recallAccepted        = "ACCR"
+	recallRejected        = "RJCR"
+	recallConfirmed       = "CNCL"
+	recallPartlyConfirmed = "PECR"
 )
 
 // LedgerPayment is a transfer or a hold, as the messages of an inbox describe it.

@@ -46,6 +46,7 @@ var (
 		KindStatement:      {rootElement: "BkToCstmrStmt", writtenVersion: 8},
 		KindNotification:   {rootElement: "BkToCstmrDbtCdtNtfctn", writtenVersion: 8},
 	}
+	kindPattern = regexp.MustCompile(`^[a-z]{4}\.\d{3}`)
 	// messageNamePattern also finds the name in the namespaces of national variants.
 	messageNamePattern = regexp.MustCompile(`[a-z]{4}\.\d{3}\.\d{3}\.\d{2}`)
 )

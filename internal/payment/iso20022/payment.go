@@ -192,7 +192,11 @@ func (p *Payment) parseDates(own fields) error {
 }
 
 func parseDate(text string) (time.Time, error) {
-	for _, layout := range []string{time.DateOnly, "2006-01-02Z07:00", time.RFC3339, "2006-01-02T15:04:05"} {
+	layouts := [...]string{time.DateOnly, "2006-01-02Z07:00"}
+	if strings.Contains(text, "T") {
+		layouts = [...]string{time.RFC3339, "2006-01-02T15:04:05"}
+	}
+	for _, layout := range layouts {
 		if date, err := time.ParseInLocation(layout, text, time.Local); err == nil {
 			return date, nil
 		}

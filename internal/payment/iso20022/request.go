@@ -149,6 +149,11 @@ func (a *Action) checkReferences() error {
 	if a.UETR != "" && !IsUETR(a.UETR) {
 		return fmt.Errorf("OrgnlUETR %.64q is not a version 4 UUID", a.UETR)
 	}
+	// A message about a return or a recall has the references of the payment too, whose status is not the answer.
+	if kind := Kind(kindPattern.FindString(strings.ToLower(a.OriginalMessageName))); kind != "" && !kind.IsPayment() {
+		return fmt.Errorf("OrgnlMsgNmId is %.35q, expected a pacs.008 or a pain.001: for the status of a return or a recall, "+
+			"send it again", a.OriginalMessageName)
+	}
 	hasMessageID := a.OriginalMessageID != "" && !strings.EqualFold(a.OriginalMessageID, NotProvided)
 	if a.RemovePlaceholders() == (References{}) && a.ClearingReference == "" && !hasMessageID {
 		return errors.New("it names no payment: supply OrgnlUETR, OrgnlTxId, OrgnlEndToEndId or OrgnlMsgId")

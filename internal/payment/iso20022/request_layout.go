@@ -61,7 +61,7 @@ var (
 			levels: []string{"CxlDtls", "TxInfAndSts"}, messageIDPath: "Assgnmt/Id", idPath: "CxlStsId", clearingPath: "OrgnlClrSysRef",
 			reasonElements: []string{"CxlStsRsnInf", "OrgnlGrpInfAndSts/CxlStsRsnInf"}, defaultReasonCode: reasonNarrative,
 			statusPaths: []string{"TxCxlSts", "Sts/Conf"}, rejectingCode: recallRejected,
-			acceptingCodes: []string{recallAccepted, recallConfirmed}, mixedCodes: []string{"PECR"},
+			acceptingCodes: []string{recallAccepted, recallConfirmed, recallPartlyConfirmed}, mixedCodes: []string{recallPartlyConfirmed},
 		}),
 	}
 )

@@ -74,6 +74,7 @@ func TestRequestErrorsNameTheCause(t *testing.T) {
 		{answer, testReference, "<TxSts>ACCP</TxSts><TxSts>RJCT</TxSts>", "TxSts is repeated"},
 		{answer, testReference, "<OrgnlUETR>7</OrgnlUETR>", "not a version 4 UUID"},
 		{answer, ">t<", ">" + strings.Repeat("t", 36) + "<", "more than 35 characters"},
+		{answer, "pacs.008.001.02", "pacs.004.001.09", `OrgnlMsgNmId is "pacs.004.001.09"`},
 		{answer, ">m<", "><", "MsgId is missing"},
 		{answer, "pacs.002.001.03", "pacs.002.001.02", "expected a version from pacs.002.001.03"},
 		{answer, "pacs.002.001.03", "camt.053.001.08", "unsupported message"},

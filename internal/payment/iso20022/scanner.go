@@ -25,24 +25,24 @@ var (
 // names, and without comments, CDATA or directives. It declines all other input, so encoding/xml alone decides what
 // is malformed. The tokens of both are equal. See journal/iso-20022-for-a-gateway.md.
 type scanner struct {
-	// rest is the input that has no tokens yet.
-	rest       string
-	lineNumber int
-	tokens     []token
-	openNames  []string
+	input string
+	// offset is that of the first byte without a token. Reslicing input would cost a write barrier per step.
+	offset, lineNumber int
+	tokens             []token
+	openNames          []string
 }
 
 // scanDocument sets s.tokens, which share the memory of input. It reports false if it declines input.
 // With stopsAtDocument, the start tag of Document is the last token.
 func (s *scanner) scanDocument(input string, stopsAtDocument bool) bool {
-	s.rest, s.lineNumber = strings.TrimPrefix(input, byteOrderMarkUTF8), 1
+	s.input, s.offset, s.lineNumber = strings.TrimPrefix(input, byteOrderMarkUTF8), 0, 1
 	s.tokens, s.openNames = s.tokens[:0], s.openNames[:0]
 	if !s.skipPrefix(usualDeclaration) {
-		s.skipPrefix(declarationPattern.FindString(s.rest))
+		s.skipPrefix(declarationPattern.FindString(s.getRest()))
 	}
 	for s.scanText() {
 		switch {
-		case s.rest == "":
+		case s.getRest() == "":
 			s.addToken(token{err: io.EOF})
 			return len(s.openNames) == 0
 		case s.skipPrefix("</"):
@@ -58,18 +58,22 @@ func (s *scanner) scanDocument(input string, stopsAtDocument bool) bool {
 	return false
 }
 
+func (s *scanner) getRest() string { return s.input[s.offset:] }
+
 func (s *scanner) addToken(next token) {
 	next.lineNumber = s.lineNumber
 	s.tokens = append(s.tokens, next)
 }
 
 func (s *scanner) skipPrefix(prefix string) (isPresent bool) {
-	s.rest, isPresent = strings.CutPrefix(s.rest, prefix)
+	if isPresent = strings.HasPrefix(s.getRest(), prefix); isPresent {
+		s.offset += len(prefix)
+	}
 	return isPresent
 }
 
 func (s *scanner) skipSpace() {
-	rest, index := s.rest, 0
+	rest, index := s.getRest(), 0
 	for ; index < len(rest); index++ {
 		if character := rest[index]; character == '\n' {
 			s.lineNumber++
@@ -77,20 +81,20 @@ func (s *scanner) skipSpace() {
 			break
 		}
 	}
-	s.rest = rest[index:]
+	s.offset += index
 }
 
 // scanText consumes the input before the next tag.
 func (s *scanner) scanText() bool {
-	start, followsTag := s.rest, len(s.tokens) > 0
+	start, followsTag := s.offset, len(s.tokens) > 0
 	s.skipSpace()
-	length := strings.IndexByte(s.rest, '<')
+	length := strings.IndexByte(s.getRest(), '<')
 	if length < 0 {
-		length = len(s.rest)
+		length = len(s.getRest())
 	}
-	s.lineNumber += strings.Count(s.rest[:length], "\n")
-	s.rest = s.rest[length:]
-	encoded := start[:len(start)-len(s.rest)]
+	s.lineNumber += strings.Count(s.getRest()[:length], "\n")
+	s.offset += length
+	encoded := s.input[start:s.offset]
 	if encoded == "" || (length == 0 && followsTag) {
 		return true
 	}
@@ -103,7 +107,7 @@ func (s *scanner) scanText() bool {
 
 // scanName returns an empty name unless the input starts with an ASCII name that has at most one prefix.
 func (s *scanner) scanName() (name, localName string) {
-	rest, index, localIndex := s.rest, 0, 0
+	rest, index, localIndex := s.getRest(), 0, 0
 	for ; index < len(rest); index++ {
 		character := rest[index]
 		if character|0x20-'a' < 26 || character == '_' {
@@ -116,7 +120,7 @@ func (s *scanner) scanName() (name, localName string) {
 			break
 		}
 	}
-	s.rest = rest[index:]
+	s.offset += index
 	return rest[:index], rest[localIndex:index]
 }
 
@@ -141,7 +145,7 @@ func (s *scanner) scanStartTag() bool {
 	if isDocument && name != localName {
 		namespaceAttribute += ":" + strings.TrimSuffix(name, ":"+localName)
 	}
-	for s.skipSpace(); s.rest != "" && s.rest[0] != '>' && s.rest[0] != '/'; s.skipSpace() {
+	for s.skipSpace(); !strings.HasPrefix(s.getRest(), ">") && !strings.HasPrefix(s.getRest(), "/"); s.skipSpace() {
 		attribute, localAttribute := s.scanName()
 		value, isValid := s.scanAttributeValue()
 		if !isValid || localAttribute == "" {
@@ -160,12 +164,13 @@ func (s *scanner) scanStartTag() bool {
 }
 
 func (s *scanner) scanAttributeValue() (value string, isValid bool) {
-	if !strings.HasPrefix(s.rest, `="`) && !strings.HasPrefix(s.rest, `='`) {
+	if !strings.HasPrefix(s.getRest(), `="`) && !strings.HasPrefix(s.getRest(), `='`) {
 		return "", false
 	}
-	if value, s.rest, isValid = strings.Cut(s.rest[2:], s.rest[1:2]); !isValid || strings.ContainsAny(value, "<\n") {
+	if value, _, isValid = strings.Cut(s.getRest()[2:], s.getRest()[1:2]); !isValid || strings.ContainsAny(value, "<\n") {
 		return "", false
 	}
+	s.offset += len(`=""`) + len(value)
 	return decodeText(value)
 }
 
