@@ -66,6 +66,8 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Packed batches: columns instead of a posting per item](packed-batches.md)
 - [Partitions among 640 validators](partitions-at-scale.md)
 - [Encrypted payment details](payment-details.md)
+- [A key that reads details and cannot spend](decryption-keys.md)
+- [Members' keys in a PKCS#11 token](pkcs11.md)
 - [Payment files](payment-files.md)
 - [The identity of a payment in a file](payment-identity.md)
 - [Comparison with CometBFT](peer-comparison.md)

@@ -6,6 +6,7 @@ import (
 
 	_ "marlowe.example/marrow/internal/base/earlysignal"
 	_ "marlowe.example/marrow/internal/base/initialheap"
+	"marlowe.example/marrow/internal/base/pkcs11"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli"
 	"marlowe.example/marrow/internal/cli/app"
@@ -13,4 +14,8 @@ import (
 
 func init() { process.RaiseNodeTimerSlack() }
 
-func main() { os.Exit(app.Execute(cli.NewRootCommand())) }
+func main() {
+	exitCode := app.Execute(cli.NewRootCommand())
+	pkcs11.StopHelpers()
+	os.Exit(exitCode)
+}

@@ -23,6 +23,16 @@ type helper struct {
 	stopOnce sync.Once
 }
 
+// runningHelpers has each *helper as a key.
+var runningHelpers sync.Map
+
+// StopHelpers is for the end of the main program. It leaves no session open, and no zombie for a container without an init process.
+func StopHelpers() {
+	for h := range runningHelpers.Range {
+		h.(*helper).stopProcess()
+	}
+}
+
 // findHelper prefers the program of the same release, which is beside this one.
 func findHelper() (string, error) {
 	if executable, err := os.Executable(); err == nil {
@@ -54,10 +64,12 @@ func startHelper() (*helper, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &helper{command: command, client: rpc.NewClient(struct {
+	h := &helper{command: command, client: rpc.NewClient(struct {
 		io.Reader
 		io.WriteCloser
-	}{output, input})}, nil
+	}{output, input})}
+	runningHelpers.Store(h, nil)
+	return h, nil
 }
 
 // callMethod stops the helper if it does not answer within timeout.
@@ -89,5 +101,6 @@ func (h *helper) stopProcess() {
 		defer timer.Stop()
 		_ = h.client.Close()
 		_ = h.command.Wait()
+		runningHelpers.Delete(h)
 	})
 }
