@@ -46,7 +46,9 @@ type Balances struct {
 	AtBlock
 	// Balances are in the order of the request, with "" for an account that does not exist.
 	Balances []string `json:"balances"`
-	// IsProven is set by the Go client if a state root proves Balances, with "" taken for zero.
+	// Reserved is that of MemberBalances, in the same order.
+	Reserved []string `json:"reserved,omitempty"`
+	// IsProven is set by the Go client if a state root proves the amounts, with "" taken for zero.
 	IsProven bool `json:"-"`
 }
 
@@ -261,6 +263,9 @@ type EntryList struct {
 	Entries []Entry `json:"entries"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitzero"`
+	// ResumeCursor is set by the Go client on the last page of a member's events, if it knows their number.
+	// It selects the events after this page's block, and is counted like Entry.CountedCursor.
+	ResumeCursor string `json:"-"`
 }
 
 // StatementOpening precedes a statement's entries.

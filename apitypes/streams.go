@@ -1,5 +1,7 @@
 package apitypes
 
+import "marlowe.example/marrow/types"
+
 // CursorLatest starts a stream after everything that the node has now.
 const CursorLatest = "latest"
 
@@ -19,3 +21,12 @@ const (
 	// EventProblem ends a stream with a Problem.
 	EventProblem = "problem"
 )
+
+// FormatCursorSuffix returns the end of the entry cursors of a network. Heights restart on
+// a successor, where a cursor of its predecessor would skip entries.
+func FormatCursorSuffix(genesis *types.Genesis) string {
+	if genesis.Predecessor == nil {
+		return ""
+	}
+	return "-" + genesis.Hash().String()[:8]
+}

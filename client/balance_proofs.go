@@ -162,7 +162,9 @@ func (p *balanceProver) listGenesisAmounts() (amounts []uint64, isKnown bool) {
 
 // readState returns the state at a height in the range of p.proven. Its isCounted ignores the block's rules.
 func (p *balanceProver) readState(height uint64) *accountState {
-	state := &accountState{amounts: p.proven.ComputeAmounts(height)}
+	state := &accountState{
+		amounts: p.proven.ComputeAmounts(height), reserved: p.proven.ComputeReserved(height), eventCount: p.proven.CountEvents(height),
+	}
 	if state.entryCount, state.isCounted = p.proven.CountEntries(height); p.isSummed {
 		state.amounts, state.reserved = sumAmounts(state.amounts), sumAmounts(state.reserved)
 	}
@@ -367,7 +369,7 @@ func (c *Client) verifyBalances(ctx context.Context, answer *balanceAnswer, isLa
 		amounts, answer.reserved = prover.proven.ComputeAmounts(header.Height), nil
 		answer.AtBlock, answer.isProven = AtBlock{Height: header.Height, BlockTime: genesis.SlotEnd(header.Slot)}, true
 	}
-	answer.balances = formatAmounts(padAmounts(amounts, len(answer.balances)), genesis.Decimals)
+	answer.balances = types.FormatAmounts(padAmounts(amounts, len(answer.balances)), genesis.Decimals)
 	return prover.verifyReserved(ctx, header, answer)
 }
 
@@ -389,7 +391,7 @@ func (p *balanceProver) verifyReserved(ctx context.Context, header *types.Header
 		err = p.compareAmounts("reserved amount", claimed, state.reserved, header.Height)
 	}
 	if err == nil {
-		answer.reserved = formatAmounts(padAmounts(state.reserved, len(answer.balances))[:len(answer.balances)], decimals)
+		answer.reserved = types.FormatAmounts(padAmounts(state.reserved, len(answer.balances))[:len(answer.balances)], decimals)
 	}
 	return err
 }
@@ -400,14 +402,4 @@ func parseAmounts(texts []string, decimals uint8) (amounts []uint64, err error) 
 		amounts[offset], err = types.ParseAmount(texts[offset], decimals)
 	}
 	return amounts, markInvalid(err)
-}
-
-func formatAmounts(amounts []uint64, decimals uint8) []string {
-	texts := slices.Repeat([]string{types.FormatAmount(0, decimals)}, len(amounts))
-	for offset, amount := range amounts {
-		if amount != 0 {
-			texts[offset] = types.FormatAmount(amount, decimals)
-		}
-	}
-	return texts
 }

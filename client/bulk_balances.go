@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -40,7 +41,7 @@ func (c *Client) verifyBulkBalances(ctx context.Context, accounts []types.Accoun
 		return 0, err
 	}
 	selectors, indexesBySelector := selectAccounts(accounts)
-	group, isProven := balanceProver{client: c}, true
+	group, isProven, reserved := balanceProver{client: c}, true, make([]uint64, len(accounts))
 	for chunk := range slices.Chunk(selectors, apitypes.MaxProofSelectors) {
 		group.selector, group.otherSelectors, group.proven = chunk[0], chunk[1:], nil
 		if hasProof, err := group.ensureProof(ctx, header); !hasProof {
@@ -52,29 +53,41 @@ func (c *Client) verifyBulkBalances(ctx context.Context, accounts []types.Accoun
 			}
 			if group.selector, group.proven = selector, group.allProven[offset]; header.Height < group.proven.FirstHeight {
 				isProven = false
-			} else if err := group.compareBalances(ctx, header, accounts, answer.Balances, indexesBySelector[selector]); err != nil {
+			} else if err := group.compareBalances(ctx, header, accounts, answer, reserved, indexesBySelector[selector]); err != nil {
 				return 0, err
 			}
 		}
 	}
-	answer.IsProven = isProven
+	if answer.IsProven = isProven; isProven && answer.Reserved == nil {
+		answer.Reserved = types.FormatAmounts(reserved, c.config.Genesis.Decimals)
+	}
 	return firstHeight, nil
 }
 
-// compareBalances checks the balances of the accounts at indexes, which p.selector covers. An empty balance stands for zero.
-func (p *balanceProver) compareBalances(ctx context.Context, header *types.Header, accounts []types.Account, balances []string, indexes []int) error {
+// compareBalances checks the amounts of the accounts at indexes, which p.selector covers, and sets their elements
+// of reserved. An empty amount stands for zero.
+func (p *balanceProver) compareBalances(
+	ctx context.Context, header *types.Header, accounts []types.Account, answer *Balances, reserved []uint64, indexes []int,
+) error {
 	state, err := p.computeState(ctx, header)
 	if err != nil {
 		return err
 	}
-	for _, index := range indexes {
-		var amount uint64
-		if offset := accounts[index].Number - p.selector.Number; uint64(offset) < uint64(len(state.amounts)) {
-			amount = state.amounts[offset]
+	compareAmount := func(name string, claimed []string, amounts []uint64, index int) (amount uint64, _ error) {
+		if offset := accounts[index].Number - p.selector.Number; uint64(offset) < uint64(len(amounts)) {
+			amount = amounts[offset]
 		}
-		if proven := types.FormatAmount(amount, p.client.config.Genesis.Decimals); balances[index] != proven && (balances[index] != "" || amount != 0) {
-			return fmt.Errorf("%w: the node gives %v the balance %.48q at height %d, but the proven balance is %s",
-				ErrInvalidResponse, accounts[index], balances[index], header.Height, proven)
+		proven := types.FormatAmount(amount, p.client.config.Genesis.Decimals)
+		if claimed != nil && claimed[index] != proven && (claimed[index] != "" || amount != 0) {
+			return 0, fmt.Errorf("%w: the node gives %v the %s %.48q at height %d, but the proven %s is %s",
+				ErrInvalidResponse, accounts[index], name, claimed[index], header.Height, name, proven)
+		}
+		return amount, nil
+	}
+	for _, index := range indexes {
+		_, balanceErr := compareAmount("balance", answer.Balances, state.amounts, index)
+		if reserved[index], err = compareAmount("reserved amount", answer.Reserved, state.reserved, index); balanceErr != nil || err != nil {
+			return cmp.Or(balanceErr, err)
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ type accountState struct {
 	entryCount uint64
 	isCounted  bool
 	// reserved has the reserved part of each amount, and eventCount is that of stateproof.ProvenBalances.
-	// Both are set only by computeState.
+	// Only a state in the range of a proof has them.
 	reserved   []uint64
 	eventCount uint64
 }

@@ -40,14 +40,14 @@ func (c *Client) newEventCounter(query *EventQuery) (counter *eventCounter, err 
 	cursor, countText, hasCount := strings.Cut(query.Cursor, countSeparator)
 	counter = &eventCounter{client: c, selector: types.SelectMember(query.Member), isCounted: hasCount}
 	if hasCount {
-		if counter.count, err = strconv.ParseUint(countText, 10, 64); err != nil || parseCursor(cursor).height == 0 {
+		if counter.count, err = strconv.ParseUint(countText, 10, 64); err != nil || cursor == CursorLatest {
 			return nil, NewProblem(CodeInvalidRequest, "cursor is %.64q, expected HEIGHT:INDEX%sCOUNT", query.Cursor, countSeparator)
 		}
 	}
 	if query.Cursor = cursor; query.Member == "" || !query.From.IsZero() || !c.verifiesEntries() {
 		return nil, nil
 	}
-	if cursor == "" || cursor == "0" {
+	if counter.height = parseCursor(cursor).height; !hasCount && (cursor == "" || cursor == "0") {
 		counter.isCounted = c.config.Genesis.ProtocolVersion().Rules().CountsEntries
 	}
 	return counter, nil
@@ -60,8 +60,12 @@ func (e *eventCounter) countEvent(event *Event) {
 		sideCount *= 2
 	}
 	if e.count, e.height = e.count+sideCount, event.Height; e.isCounted {
-		event.CountedCursor = event.Cursor + countSeparator + strconv.FormatUint(e.count, 10)
+		event.CountedCursor = e.appendCount(event.Cursor)
 	}
+}
+
+func (e *eventCounter) appendCount(cursor string) string {
+	return cursor + countSeparator + strconv.FormatUint(e.count, 10)
 }
 
 // fetchCount returns the proven count after the block at height. isKnown is false unless that block is recent.
@@ -99,13 +103,25 @@ func (e *eventCounter) checkCount(ctx context.Context, height, listedCount uint6
 	return isKnown, err
 }
 
-// proveLastPage checks a page that claims to have all events through the latest block, at height.
-func (e *eventCounter) proveLastPage(ctx context.Context, height uint64) error {
-	isProven, err := e.checkCount(ctx, height, e.count)
-	if err == nil && (!isProven || height < e.height) {
-		return fmt.Errorf("%w: the events end at height %d, for which no state root proves their count", ErrInvalidResponse, height)
+// endList takes a list that claims to have all events through the latest block, at height. It returns the counted cursor of that block, or "".
+func (e *eventCounter) endList(ctx context.Context, height uint64, needsProof bool) (cursor string, err error) {
+	if height < e.height {
+		return "", NewProblem(CodeNotReady, "the node's events end at height %d, before the cursor at height %d", height, e.height)
 	}
-	return err
+	isProven := false
+	if needsProof && e.isCounted {
+		isProven, err = e.checkCount(ctx, height, e.count)
+	} else if needsProof {
+		e.count, e.isCounted, err = e.fetchCount(ctx, height)
+		isProven = e.isCounted
+	}
+	if err == nil && needsProof && !isProven {
+		err = fmt.Errorf("%w: the events end at height %d, for which no state root proves their count", ErrInvalidResponse, height)
+	}
+	if err != nil || !e.isCounted {
+		return "", err
+	}
+	return e.appendCount(strconv.FormatUint(height, 10) + apitypes.FormatCursorSuffix(e.client.config.Genesis)), nil
 }
 
 // followCounted follows the stream at path from cursor, which names no event unless isCounted is set. It passes
@@ -121,6 +137,8 @@ func (e *eventCounter) followCounted(ctx context.Context, path, cursor string, h
 			if err := e.auditThrough(ctx, event.Height-1); err != nil {
 				return err
 			}
+			// The stream may still be catching up, so its next progress event is audited too.
+			e.nextAuditHeight = event.Height
 		}
 		e.countEvent(event)
 		return handle(event)

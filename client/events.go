@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"marlowe.example/marrow/types"
 )
@@ -39,16 +42,17 @@ func (c *Client) WatchEvents(ctx context.Context, query EventQuery, handle func(
 	})
 }
 
-// ListEvents is ListEntries with the notices. Each of a member's events has a CountedCursor if query has one or no cursor.
-// The last page is then checked for missing events if query.ProvesCompleteness is set.
+// ListEvents is ListEntries with the notices. A member's events have a CountedCursor if query has one or no cursor.
+// With query.ProvesCompleteness, the last page fails if an event since the start of that count is missing. After
+// a cursor without a count, it proves nothing, and starts the count in the page's ResumeCursor.
 func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, error) {
 	query.includesNotices = true
 	counter, err := c.newEventCounter(&query)
 	if err != nil {
 		return nil, err
 	}
-	if query.ProvesCompleteness && (counter == nil || !counter.isCounted) {
-		return nil, fmt.Errorf("completeness needs a genesis, a member and a counted cursor, but the cursor is %.64q", query.Cursor)
+	if query.ProvesCompleteness && counter == nil {
+		return nil, errors.New("ProvesCompleteness needs a client that verifies entries, and a query with a Member and no From")
 	}
 	list, err := c.readEntryList(ctx, "/v1/events?"+query.encode(), newEntryScope(query))
 	if err != nil || counter == nil {
@@ -59,10 +63,25 @@ func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, 
 	}
 	if list.NextCursor != "" && len(list.Entries) > 0 {
 		list.NextCursor = list.Entries[len(list.Entries)-1].GetResumeCursor()
-	} else if query.ProvesCompleteness {
-		err = counter.proveLastPage(ctx, list.Height)
+	} else if list.ResumeCursor, err = counter.endList(ctx, list.Height, query.ProvesCompleteness); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	return list, nil
+}
+
+// ListEventsBackward is ListEvents with the newest event first, and without counts. query.Cursor selects the events before it.
+func (c *Client) ListEventsBackward(ctx context.Context, query EventQuery) (*EntryList, error) {
+	query.Cursor, _, _ = strings.Cut(query.Cursor, countSeparator)
+	list, err := getJSON[EntryList](ctx, c, "/v1/events?order=descending&%s", query.encode())
+	if err != nil || !c.verifiesEntries() {
+		return list, err
+	}
+	events, end := slices.Clone(list.Entries), parseCursor(query.Cursor)
+	if slices.Reverse(events); len(events) > 0 && end.height > 0 && !end.isAfter(parseCursor(list.Entries[0].Cursor)) {
+		return nil, fmt.Errorf("%w: event %.48q does not precede the cursor %.48q", ErrInvalidResponse, list.Entries[0].Cursor, query.Cursor)
+	}
+	query.Cursor, query.includesNotices = "", true
+	if err := c.verifyEntries(ctx, events, newEntryScope(query)); err != nil {
 		return nil, err
 	}
 	return list, nil

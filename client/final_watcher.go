@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -18,8 +19,8 @@ const (
 )
 
 var (
-	errWatcherIdle    = errors.New("no payment awaits its final receipt")
-	errStreamWithheld = errors.New("the stream has omitted a final outcome")
+	errWatcherIdle     = errors.New("no payment awaits its final receipt")
+	errStreamSuspected = errors.New("the stream may have omitted a final outcome")
 )
 
 // finalWatchers has the watcher of each payer.
@@ -100,7 +101,7 @@ func (f *finalWatchers) retireWatcher(w *finalWatcher, cause error) {
 	delete(f.byMember, w.member)
 	var successor *finalWatcher
 	for firstLeaf, waiters := range w.waiters {
-		if !errors.Is(cause, errWatcherIdle) && !errors.Is(cause, errStreamWithheld) {
+		if !errors.Is(cause, errWatcherIdle) && !errors.Is(cause, errStreamSuspected) {
 			w.deliverResult(firstLeaf, finalResult{err: cause})
 			continue
 		}
@@ -160,7 +161,7 @@ func (w *finalWatcher) deliverResult(firstLeaf types.Hash, result finalResult) {
 func (w *finalWatcher) recordStart(height uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.firstHeight != 0 && height <= w.height {
+	if w.firstHeight != 0 && height <= w.height && height+1 >= w.firstHeight {
 		return
 	}
 	w.firstHeight, w.height, w.unchecked = height+1, height, nil
@@ -217,11 +218,17 @@ func (w *finalWatcher) lookUpUnchecked(ctx context.Context) error {
 	w.unchecked = nil
 	w.mutex.Unlock()
 	for waiters := range slices.Chunk(unchecked, MaxIDsPerLookup) {
-		if err := w.client.retry(ctx, func(current *attempt) error {
+		// No node reaches minHeight if the stream's progress was false.
+		ctx, cancel := context.WithTimeoutCause(ctx, 2*w.client.config.AttemptTimeout, errStreamSuspected)
+		err := w.client.retry(ctx, func(current *attempt) error {
 			current.minHeight = minHeight
 			_, err := w.lookUpWaiters(ctx, current, waiters)
 			return err
-		}); err != nil {
+		})
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		if cancel(); err != nil {
 			return err
 		}
 	}
@@ -267,7 +274,7 @@ func (w *finalWatcher) reviewWaiters(ctx context.Context, interval time.Duration
 	}
 	c.failbackCheckedAt.Store(new(time.Now()))
 	c.preferredIndex.Store(int32(node.index))
-	return errStreamWithheld
+	return errStreamSuspected
 }
 
 // listOverdue returns the waiters for one lookup of payments with deadlines before limit.

@@ -105,16 +105,21 @@ func (c *Client) readBalancePages(ctx context.Context, member string, height *ui
 			return nil, err
 		}
 		all.AtBlock, all.Balances, height = page.AtBlock, append(all.Balances, page.Balances...), &page.Height
-		if all.Reserved = append(all.Reserved, page.Reserved...); len(all.Reserved) != len(all.Balances) {
-			all.Reserved = nil // A later page was for an earlier height.
-		}
-		if page.NextCursor == "" {
+		if all.Reserved = appendReserved(all.Reserved, page.Reserved, len(all.Balances)); page.NextCursor == "" {
 			return all, nil
 		}
 		if err := checkCount("balances", len(page.Balances), MaxAccountsPerRequest); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// appendReserved returns nil unless each of balanceCount balances has a reserved amount. A page for an earlier height has none.
+func appendReserved(earlier, page []string, balanceCount int) []string {
+	if len(earlier)+len(page) != balanceCount {
+		return nil
+	}
+	return append(earlier, page...)
 }
 
 func formatMemberPath(member string) string { return "/v1/members/" + url.PathEscape(member) }
@@ -155,6 +160,7 @@ func (c *Client) readClaimedBalances(ctx context.Context, query BalancesRequest)
 			return nil, err
 		}
 		all.AtBlock, all.Balances, query.Height = page.AtBlock, append(all.Balances, page.Balances...), &page.Height
+		all.Reserved = appendReserved(all.Reserved, page.Reserved, len(all.Balances))
 	}
 	return all, nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	maxResponseBytes   = 256 << 20
+	maxResponseBytes   = 320 << 20
 	maxProblemBytes    = 64 << 10
 	downloadChunkBytes = 64 << 10
 	// maxPreallocatedBytes bounds what a Content-Length header alone makes the client allocate.

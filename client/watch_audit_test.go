@@ -14,12 +14,23 @@ import (
 
 // omitEvents returns a transport that removes the server-sent events that contain text.
 func omitEvents(text string) editingTransport {
-	return func(body io.Reader) io.Reader { return &eventFilter{source: bufio.NewReader(body), omittedText: text} }
+	return editStream(func(event string) string {
+		if strings.Contains(event, text) {
+			return ""
+		}
+		return event
+	})
+}
+
+// editStream returns a transport that replaces each server-sent event, as it arrives.
+func editStream(edit func(event string) string) editingTransport {
+	return func(body io.Reader) io.Reader { return &eventFilter{source: bufio.NewReader(body), edit: edit} }
 }
 
 type eventFilter struct {
-	source               *bufio.Reader
-	omittedText, pending string
+	source  *bufio.Reader
+	edit    func(event string) string
+	pending string
 }
 
 func (f *eventFilter) Read(output []byte) (int, error) {
@@ -28,10 +39,8 @@ func (f *eventFilter) Read(output []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if event += line; line == "\n" && strings.Contains(event, f.omittedText) {
-			event = ""
-		} else if line == "\n" {
-			f.pending = event
+		if event += line; line == "\n" {
+			f.pending, event = f.edit(event), ""
 		}
 	}
 	count := copy(output, f.pending)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -43,4 +44,15 @@ func FormatAmount(amount uint64, decimals uint8) string {
 func CountDecimals(amount string) uint8 {
 	_, fraction, _ := strings.Cut(amount, ".")
 	return uint8(min(len(fraction), MaxDecimals))
+}
+
+// FormatAmounts is FormatAmount for each of amounts.
+func FormatAmounts(amounts []uint64, decimals uint8) []string {
+	texts := slices.Repeat([]string{FormatAmount(0, decimals)}, len(amounts))
+	for offset, amount := range amounts {
+		if amount != 0 {
+			texts[offset] = FormatAmount(amount, decimals)
+		}
+	}
+	return texts
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// MaxLaterOutcomesPerBlock bounds Results.Later. The limits in Rules sum to at most this.
 	MaxLaterOutcomesPerBlock = 1 << 18
+	// MaxLaterOutcomeBytes bounds the encoding of one.
+	MaxLaterOutcomeBytes = 96 + 2*MaxMemberNameBytes
 	// MaxLeavesPerBlock bounds Header.OutcomeCount.
 	MaxLeavesPerBlock = MaxItemsPerBlock + MaxLaterOutcomesPerBlock
 )

@@ -68,7 +68,7 @@ func (l *Ledger) ListOpenPayments(query OpenPaymentQuery) (OpenPaymentPage, erro
 			return false
 		}
 		if len(page.Payments) >= max(query.Limit, 1) {
-			page.Next = query.buildCursor(&page.Payments[len(page.Payments)-1])
+			page.Next = query.BuildCursor(&page.Payments[len(page.Payments)-1])
 			return false
 		}
 		page.Payments = append(page.Payments, l.readOpenPayment(&view, entry.slot))
@@ -94,7 +94,8 @@ func (q *OpenPaymentQuery) computeRange(memberIndex uint32) (start, end indexEnt
 	return start, end
 }
 
-func (q *OpenPaymentQuery) buildCursor(last *OpenPayment) *OpenPaymentCursor {
+// BuildCursor returns the After of the page that follows last.
+func (q *OpenPaymentQuery) BuildCursor(last *OpenPayment) *OpenPaymentCursor {
 	cursor := &OpenPaymentCursor{Number: last.From.Number, Priority: last.Priority, FirstHeight: last.FirstHeight, FirstIndex: last.FirstIndex}
 	if q.IsIncoming {
 		cursor.Number = last.To.Number

@@ -36,6 +36,16 @@ func Build(indexes []uint32, leafCount uint32, getNode func(level, index int) [3
 	return proof
 }
 
+// BuildFromPaths is Build for ascending indexes, which it leaves unchanged. getSibling returns the element at level
+// of the path of the leaf at indexes[position].
+func BuildFromPaths(indexes []uint32, leafCount uint32, getSibling func(position, level int) [32]byte) []byte {
+	return Build(slices.Clone(indexes), leafCount, func(level, index int) [32]byte {
+		// The node is on the path of every leaf below its sibling.
+		position, _ := slices.BinarySearch(indexes, uint32(index^1)<<level)
+		return getSibling(position, level)
+	})
+}
+
 // Leaf is a leaf hash at its index.
 type Leaf struct {
 	Index uint32

@@ -32,14 +32,23 @@ type HeightQuery struct {
 	Height string `query:"height" doc:"Reads the state after this block. The default is the latest."`
 }
 
+// parseHeight returns latestHeight if text is empty.
+func parseHeight(name, text string, latestHeight uint64) (uint64, error) {
+	if text == "" {
+		return latestHeight, nil
+	}
+	height, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, newInvalidRequest("%s is %.32q, expected a non-negative integer", name, text)
+	}
+	return height, nil
+}
+
 // selectBlock returns the block that query names, which is at most that of registry.
 func (s *Server) selectBlock(query HeightQuery, registry *ledger.Registry) (apitypes.AtBlock, error) {
-	if query.Height == "" {
-		return s.describeBlock(registry.Height, registry.Slot), nil
-	}
-	height, err := strconv.ParseUint(query.Height, 10, 64)
-	if err != nil {
-		return apitypes.AtBlock{}, newInvalidRequest("height is %.32q, expected a non-negative integer", query.Height)
+	height, err := parseHeight("height", query.Height, registry.Height)
+	if err != nil || height == registry.Height {
+		return s.describeBlock(registry.Height, registry.Slot), err
 	}
 	if height > registry.Height {
 		return apitypes.AtBlock{}, newUnfinalizedProblem(height, registry.Height)
@@ -54,15 +63,18 @@ type balanceInput struct {
 
 func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes.Balance, error) {
 	account := types.Account(input.AccountPath)
-	amounts, registry, err := s.config.Ledger.Balances([]types.Account{account})
+	funds, registry, err := s.config.Ledger.ListFunds([]types.Account{account})
 	if err != nil {
 		return nil, err
 	}
-	at, err := s.selectBlock(input.HeightQuery, registry)
-	if err == nil && at.Height < registry.Height {
-		amounts[0], err = s.computeBalance(ctx, types.SelectAccount(account), history.Position{Height: at.Height + 1})
+	balance, amount := &apitypes.Balance{Account: account}, funds[0].GetTotal()
+	if balance.AtBlock, err = s.selectBlock(input.HeightQuery, registry); err == nil && balance.Height < registry.Height {
+		amount, err = s.computeBalance(ctx, types.SelectAccount(account), history.Position{Height: balance.Height + 1})
+	} else {
+		balance.Reserved, balance.Available = s.formatAmount(funds[0].Reserved), s.formatAmount(funds[0].Available)
 	}
-	return &apitypes.Balance{AtBlock: at, Account: account, Balance: s.formatAmount(amounts[0])}, err
+	balance.Balance = s.formatAmount(amount)
+	return balance, err
 }
 
 type balanceProofInput struct {
@@ -106,10 +118,11 @@ type memberBalancesInput struct {
 }
 
 func (s *Server) listMemberBalances(ctx context.Context, input *memberBalancesInput) (*apitypes.MemberBalances, error) {
-	amounts, registry, err := s.config.Ledger.BalanceRange(input.Member, input.Cursor, input.Limit)
+	funds, registry, err := s.config.Ledger.ListFundsInRange(input.Member, input.Cursor, input.Limit)
 	if err != nil {
 		return nil, err
 	}
+	amounts, reserved := splitFunds(funds)
 	at, err := s.selectBlock(input.HeightQuery, registry)
 	if err == nil {
 		first := types.Account{Member: input.Member, Number: input.Cursor}
@@ -118,14 +131,22 @@ func (s *Server) listMemberBalances(ctx context.Context, input *memberBalancesIn
 	if err != nil {
 		return nil, err
 	}
-	page := &apitypes.MemberBalances{AtBlock: at, FirstNumber: input.Cursor, Balances: make([]string, len(amounts))}
-	for index, amount := range amounts {
-		page.Balances[index] = s.formatAmount(amount)
+	page := &apitypes.MemberBalances{AtBlock: at, FirstNumber: input.Cursor, Balances: types.FormatAmounts(amounts, s.config.Genesis.Decimals)}
+	if at.Height == registry.Height {
+		page.Reserved = types.FormatAmounts(reserved, s.config.Genesis.Decimals)
 	}
 	if next := input.Cursor + uint32(len(amounts)); next < registry.FindMember(input.Member).AccountCount {
 		page.NextCursor = strconv.FormatUint(uint64(next), 10)
 	}
 	return page, nil
+}
+
+func splitFunds(funds []ledger.Funds) (totals, reserved []uint64) {
+	totals, reserved = make([]uint64, len(funds)), make([]uint64, len(funds))
+	for index := range funds {
+		totals[index], reserved[index] = funds[index].GetTotal(), funds[index].Reserved
+	}
+	return totals, reserved
 }
 
 // rewindRange is history's ComputeBalances for an anchor that history may not have yet.
@@ -187,19 +208,27 @@ func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (
 			existing, queryIndexes = append(existing, account), append(queryIndexes, index)
 		}
 	}
-	amounts, registry, err := s.config.Ledger.Balances(existing)
+	funds, registry, err := s.config.Ledger.ListFunds(existing)
 	if err != nil {
 		return nil, err
 	}
-	response := &apitypes.Balances{AtBlock: s.describeBlock(registry.Height, registry.Slot), Balances: make([]string, len(query.Accounts))}
+	formatExisting := func(amounts []uint64) []string {
+		texts := make([]string, len(query.Accounts))
+		for index, text := range types.FormatAmounts(amounts, s.config.Genesis.Decimals) {
+			texts[queryIndexes[index]] = text
+		}
+		return texts
+	}
+	amounts, reserved := splitFunds(funds)
+	response := &apitypes.Balances{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
 	if query.Height != nil && *query.Height != registry.Height {
 		if response.AtBlock, err = s.rewindBalances(r.Context(), existing, amounts, registry.Height, *query.Height); err != nil {
 			return nil, err
 		}
+	} else {
+		response.Reserved = formatExisting(reserved)
 	}
-	for index, amount := range amounts {
-		response.Balances[queryIndexes[index]] = s.formatAmount(amount)
-	}
+	response.Balances = formatExisting(amounts)
 	return response, nil
 }
 
@@ -224,7 +253,7 @@ func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, a
 			changes[account] = change + amount
 		}
 	}
-	for entry, err := range s.config.History.ScanSelected(types.AccountSelector{}, history.Position{Height: height + 1}, currentHeight) {
+	for entry, err := range s.config.History.ScanForward(history.Selection{OmitsItemFields: true}, history.Position{Height: height + 1}, currentHeight) {
 		if err != nil {
 			return at, err
 		}

@@ -54,6 +54,7 @@ func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
 			SecondaryIDCount: summary.SecondaryIDCount,
 			SettledCount:     summary.SettledCount, RejectedCount: summary.RejectedCount, DuplicateCount: summary.DuplicateCount,
 			EntryCount: summary.EntryCount, PenaltyCount: summary.PenaltyCount,
+			OpenedCount: summary.OpenedCount, ClosedCount: summary.ClosedCount,
 		}
 	}
 	return described

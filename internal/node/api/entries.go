@@ -28,15 +28,8 @@ type EntryPage struct {
 	TimeRange
 	Limit int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 	Order string `query:"order" default:"ascending" enum:"ascending,descending" doc:"With descending, cursor selects the entries before HEIGHT:INDEX, or through block HEIGHT"`
-}
 
-// formatCursorSuffix returns the end of the entry cursors of a network. Heights restart on
-// a successor, where a cursor of its predecessor would skip entries.
-func formatCursorSuffix(genesis *types.Genesis) string {
-	if genesis.Predecessor == nil {
-		return ""
-	}
-	return "-" + genesis.Hash().String()[:8]
+	includesNotices bool
 }
 
 // formatBlockCursor returns the cursor after the block at height.
@@ -91,8 +84,8 @@ func (s *Server) addBlockTimes(entries iter.Seq2[types.Entry, error]) iter.Seq2[
 	return func(yield func(*timedEntry, error) bool) {
 		var current timedEntry
 		for entry, err := range entries {
-			if current.Entry = entry; err == nil && current.at.Height != entry.Height {
-				current.at, err = s.readBlockTime(entry.Height)
+			if err == nil {
+				err = s.setTimedEntry(&current, &entry)
 			}
 			if !yield(&current, err) {
 				return
@@ -101,14 +94,25 @@ func (s *Server) addBlockTimes(entries iter.Seq2[types.Entry, error]) iter.Seq2[
 	}
 }
 
+// setTimedEntry replaces current. It reads a block's time only if the height changes.
+func (s *Server) setTimedEntry(current *timedEntry, entry *types.Entry) (err error) {
+	if current.Entry = *entry; current.at.Height != entry.Height {
+		current.at, err = s.readBlockTime(entry.Height)
+	}
+	return err
+}
+
 func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
 	described := apitypes.Entry{
 		AtBlock: entry.at, Index: entry.Index,
 		Cursor: strconv.FormatUint(entry.Height, 10) + ":" + strconv.FormatUint(uint64(entry.Index), 10) + s.cursorSuffix,
 		Kind:   entry.Kind, From: entry.From, To: entry.To, Amount: s.formatAmount(entry.Amount),
 		ID: entry.ID, Memo: entry.Memo, Details: entry.Details, Key: entry.Key,
+		ItemKind: entry.ItemKind, Terms: entry.Terms, FirstHeight: entry.FirstHeight, FirstIndex: entry.FirstIndex, IsGrouped: entry.IsGrouped,
 	}
-	if entry.Kind != types.EntryTransfer {
+	if entry.ItemKind != 0 {
+		described.Status = entry.Outcome.Status()
+	} else if entry.Kind != types.EntryTransfer {
 		described.Validator = new(entry.Validator)
 	}
 	if entry.Kind == types.EntryPenalty {
@@ -126,15 +130,16 @@ func (s *Server) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter
 		return nil, err
 	}
 	start, end := history.Position{Height: max(firstHeight, firstInRange)}, history.Position{Height: lastHeight + 1}
+	selection := history.Selection{Accounts: selector, IncludesNotices: page.includesNotices}
 	if page.Order == "ascending" {
-		return s.config.History.ScanSelected(selector, slices.MaxFunc([]history.Position{position, start}, history.Position.Compare), lastHeight), nil
+		return s.config.History.ScanForward(selection, slices.MaxFunc([]history.Position{position, start}, history.Position.Compare), lastHeight), nil
 	}
 	if page.Cursor != "" {
 		// An entry's cursor excludes that entry in both directions.
 		position.Index = max(position.Index, 1) - 1
 		end = slices.MinFunc([]history.Position{position, end}, history.Position.Compare)
 	}
-	return s.config.History.ScanEntriesBackward(selector, end, start.Height), nil
+	return s.config.History.ScanBackward(selection, end, start.Height), nil
 }
 
 // readEntryPage returns a page of the entries from firstHeight through the block last.
@@ -163,6 +168,11 @@ func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitype
 func (s *Server) listEntries(_ context.Context, page *EntryPage) (*apitypes.EntryList, error) {
 	coverage := s.config.History.Coverage()
 	return s.readEntryPage(page, 1, s.describeBlock(coverage.Height, coverage.Slot))
+}
+
+func (s *Server) listEvents(ctx context.Context, page *EntryPage) (*apitypes.EntryList, error) {
+	page.includesNotices = true
+	return s.listEntries(ctx, page)
 }
 
 type blockEntriesInput struct {

@@ -28,9 +28,9 @@ const (
 	feedWriteLease     = 2 * time.Millisecond
 )
 
-// feedRange selects the entries of selector from a position through lastHeight.
+// feedRange selects the entries of selection from a position through lastHeight.
 type feedRange struct {
-	selector   types.AccountSelector
+	selection  history.Selection
 	from       history.Position
 	lastHeight uint64
 	// disputedHeight keeps a chunk that was encoded before a fork from later subscribers.
@@ -49,7 +49,16 @@ type entryStreamInput struct {
 }
 
 func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
+	return s.streamFeed(stream, input, false)
+}
+
+func (s *Server) streamEvents(stream *eventStream, input *entryStreamInput) error {
+	return s.streamFeed(stream, input, true)
+}
+
+func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, includesNotices bool) error {
 	selector, selectorErr := s.parseSelector(input.Account)
+	selection := history.Selection{Accounts: selector, IncludesNotices: includesNotices}
 	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
 	err := cmp.Or(cursorErr, s.describeSelectorError(selectorErr, from))
 	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: math.MaxUint64})
@@ -57,7 +66,7 @@ func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) err
 		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
 		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
 			var chunk feedChunk
-			if chunk, err = s.readFeedChunk(stream.ctx, feedRange{selector, from, tipHeight, s.config.Node.GetStatus().DisputedHeight}); err == nil {
+			if chunk, err = s.readFeedChunk(stream.ctx, feedRange{selection, from, tipHeight, s.config.Node.GetStatus().DisputedHeight}); err == nil {
 				from, err = chunk.next, s.writeFeedChunk(stream, chunk)
 			}
 		} else {
@@ -127,15 +136,18 @@ func (s *Server) readFeedChunk(ctx context.Context, entries feedRange) (feedChun
 
 func (s *Server) encodeFeedChunk(entries feedRange) (feedChunk, error) {
 	var buffer bytes.Buffer
-	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(entries.selector, entries.from, entries.lastHeight)) {
+	for entry, err := range s.addBlockTimes(s.config.History.ScanForward(entries.selection, entries.from, entries.lastHeight)) {
 		if err != nil {
 			return feedChunk{}, err
 		}
 		if buffer.Len() >= feedChunkBytes {
 			return feedChunk{buffer.Bytes(), history.Position{Height: entry.Height, Index: entry.Index}}, nil
 		}
-		described := s.describeEntry(entry)
-		if err := encodeServerSentEvent(&buffer, apitypes.EventEntry, described.Cursor, &described); err != nil {
+		described, name := s.describeEntry(entry), apitypes.EventEntry
+		if entry.Kind == types.EntryNotice {
+			name = apitypes.EventNotice
+		}
+		if err := encodeServerSentEvent(&buffer, name, described.Cursor, &described); err != nil {
 			return feedChunk{}, err
 		}
 	}

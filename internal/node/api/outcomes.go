@@ -20,7 +20,7 @@ func (s *Server) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]a
 		return nil, err
 	}
 	for index := range lookups {
-		if lookups[index].Receipt == nil {
+		if !lookups[index].Status.IsFinal() {
 			if err := s.checkRecovered(); err != nil {
 				return nil, err
 			}
@@ -53,8 +53,10 @@ func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes
 	if err != nil {
 		return nil, err
 	}
-	if receipt := lookups[0].Receipt; receipt != nil {
-		receipt.Finality, receipt.Steps, err = s.proveBlock(ctx, input.FromEra, receipt.Finality)
+	for _, receipt := range lookups[0].ListReceipts() {
+		if receipt.Finality, receipt.Steps, err = s.proveBlock(ctx, input.FromEra, receipt.Finality); err != nil {
+			return nil, err
+		}
 	}
-	return &lookups[0], err
+	return &lookups[0], nil
 }

@@ -13,6 +13,8 @@ import (
 // maxRewardSearchEntries bounds the treasury's entries that findLastRewardHeight reads.
 const maxRewardSearchEntries = 1000
 
+var treasuryEntries = history.Selection{Accounts: types.AccountSelector{Member: types.TreasuryMember}, OmitsItemFields: true}
+
 type rewardListInput struct {
 	Validator uint32 `path:"validator"`
 	Cursor    uint64 `query:"cursor" minimum:"1" doc:"Lists the payments below this height. The default starts at the latest block."`
@@ -63,9 +65,9 @@ func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apit
 // findLastRewardHeight returns the first height from lastVoteHeight on that paid rewards. If history
 // does not show one through maxHeight, it returns maxHeight.
 func (s *Server) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
-	treasury, entryCount := types.AccountSelector{Member: types.TreasuryMember}, 0
+	entryCount := 0
 	start := history.Position{Height: lastVoteHeight}
-	for entry, err := range s.config.History.ScanSelected(treasury, start, maxHeight) {
+	for entry, err := range s.config.History.ScanForward(treasuryEntries, start, maxHeight) {
 		if entryCount++; err != nil || entryCount > maxRewardSearchEntries {
 			break
 		}
@@ -79,11 +81,10 @@ func (s *Server) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
 // findRewardHeight returns the highest height through lastHeight that paid rewards, but at
 // least firstHeight. It reads history, because a proposal may have changed the interval.
 func (s *Server) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error) {
-	treasury := types.AccountSelector{Member: types.TreasuryMember}
 	for ; lastHeight > firstHeight; lastHeight-- {
 		latest := types.Entry{Height: firstHeight}
 		// Rewards are the last entries of a block, so one entry decides for its block.
-		for entry, err := range s.config.History.ScanEntriesBackward(treasury, history.Position{Height: lastHeight + 1}, firstHeight) {
+		for entry, err := range s.config.History.ScanBackward(treasuryEntries, history.Position{Height: lastHeight + 1}, firstHeight) {
 			if err != nil {
 				return 0, err
 			}

@@ -60,6 +60,8 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.entryRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, s.listBlockEntries)
 	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, s.listRejections)
 	registerGet(s, route{p.latestEntries, "list-entries", "/v1/entries", "Entries in ledger order"}, s.listEntries)
+	registerGet(s, route{p.latestEntries, "list-events", "/v1/events", "Entries and notices in ledger order"}, s.listEvents)
+	registerGet(s, route{p.latestEntries, "list-open-payments", "/v1/open-payments", "The holds or queued payments of an account or a member"}, s.listOpenPayments)
 
 	registerJSONPost(s, route{p.evidence, "submit-evidence", "/v1/evidence", "Show votes and evidence to the node"}, maxEvidenceCommas, s.submitEvidence)
 	registerGet(s, route{p.pointRead, "export-evidence", "/v1/evidence/{validator}", "The evidence record that a penalty cites"}, s.exportEvidence)
@@ -69,6 +71,9 @@ func (s *Server) registerRoutes() {
 	entryType := reflect.TypeFor[apitypes.Entry]()
 	statementTypes := []reflect.Type{reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]()}
 	registerStream(s, route{p.stream, "stream-entries", "/v1/stream/entries", "Finalized entries as server-sent events"}, s.streamEntries, entryType)
+	registerStream(s, route{p.stream, "stream-events", "/v1/stream/events", "Finalized entries and notices as server-sent events"}, s.streamEvents, entryType)
+	finalOutcomes := route{p.stream, "stream-final-outcomes", "/v1/stream/final-outcomes", "The final outcomes of a payer's open payments, with proofs"}
+	registerStream(s, finalOutcomes, s.streamFinalOutcomes, reflect.TypeFor[apitypes.FinalOutcomes](), reflect.TypeFor[apitypes.AtBlock]())
 	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[apitypes.VoteEvent]())
 	registerStream(s, route{p.statement, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, s.streamAccountStatement, statementTypes...)
 	registerStream(s, route{p.statement, "stream-member-statement", "/v1/members/{member}/statement", "The statement of all accounts of a member"}, s.streamMemberStatement, statementTypes...)

@@ -12,6 +12,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/ingress"
 	"marlowe.example/marrow/internal/node/limiter"
@@ -80,7 +81,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(),
 		refusedBodies: newRefusalMemory(),
-		cursorSuffix:  formatCursorSuffix(config.Genesis),
+		cursorSuffix:  apitypes.FormatCursorSuffix(config.Genesis),
 		feedWriters:   semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
 		readWorkers:   limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
 		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),

@@ -154,18 +154,28 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 		return err
 	}
 	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: bounds.lastHeight + 1})
-	balance, err := s.computeBalance(stream.ctx, selector, bounds.from)
+	from, lastSent, err := s.findStatementStart(selector, bounds.from)
+	if err != nil {
+		return err
+	}
+	balance, err := s.computeBalance(stream.ctx, selector, from)
 	if err == nil && !bounds.isResumed {
 		err = s.sendOpening(stream, selector, bounds.from.Height-1, balance)
 	}
 	if err != nil {
 		return err
 	}
-	for entry, err := range s.addBlockTimes(s.config.History.ScanSelected(selector, bounds.from, bounds.lastHeight)) {
+	for entry, err := range s.addBlockTimes(s.scanStatement(selector, from, bounds.lastHeight)) {
 		if err != nil {
 			return err
 		}
 		balance = selector.ApplyMovement(balance, entry.From, entry.To, entry.Amount)
+		if lastSent.Height != 0 {
+			if entry.Index == lastSent.Index {
+				lastSent = history.Position{}
+			}
+			continue
+		}
 		described := s.describeEntry(entry)
 		described.Balance = s.formatAmount(balance)
 		if err := stream.sendEvent(apitypes.EventEntry, described.Cursor, &described); err != nil {

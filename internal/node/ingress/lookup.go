@@ -36,14 +36,28 @@ func convertReceipt(receipt *types.Receipt, decimals uint8) (*history.Outcome, e
 	code, codeErr := receipt.ParseOutcome()
 	leaf, leafErr := receipt.HashOutcome(decimals)
 	converted := &history.Outcome{Position: history.Position{Height: receipt.Height, Index: receipt.Index}, Code: code, Leaf: leaf, Finality: receipt.Finality}
-	converted.Item.Key = &receipt.Key
+	converted.Item.Key, converted.Item.Terms = &receipt.Key, receipt.Terms
 	for _, sibling := range receipt.Path {
 		converted.Path = append(converted.Path, sibling)
 	}
 	return converted, cmp.Or(codeErr, leafErr)
 }
 
-// Lookup returns the statuses and receipts of a member's IDs.
+// searchCompleteHistory is searchHistory that fails unless it can prove each outcome. getID names the ID at an index.
+func (in *Ingress) searchCompleteHistory(ctx context.Context, ids searchedIDs, getID func(index int) string) (searchResult, error) {
+	result, err := in.searchHistory(ctx, ids)
+	switch {
+	case err != nil:
+	case result.unknownProblem != nil:
+		err = result.unknownProblem
+	case len(result.prunedHeights) > 0:
+		index := slices.Min(slices.Collect(maps.Keys(result.prunedHeights)))
+		err = newPrunedProblem(getID(index), result.prunedHeights[index])
+	}
+	return result, err
+}
+
+// Lookup returns the statuses and latest receipts of a member's IDs.
 func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([]apitypes.Lookup, error) {
 	digests, err := hashQuery(query)
 	if err != nil {
@@ -51,16 +65,9 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 	}
 	// The table comes first: an ID that leaves it afterwards is then in history.
 	statuses := in.readPendingStatuses(digests)
-	result, err := in.searchHistory(ctx, newMemberSearch(query.Member, digests))
+	result, err := in.searchCompleteHistory(ctx, newMemberSearch(query.Member, digests), func(index int) string { return query.IDs[index] })
 	if err != nil {
 		return nil, err
-	}
-	if result.unknownProblem != nil {
-		return nil, result.unknownProblem
-	}
-	if len(result.prunedHeights) > 0 {
-		index := slices.Min(slices.Collect(maps.Keys(result.prunedHeights)))
-		return nil, newPrunedProblem(query.IDs[index], result.prunedHeights[index])
 	}
 	local, err := in.config.History.ReadReceipts(ctx, result.positions)
 	if err != nil {
@@ -84,7 +91,7 @@ func (in *Ingress) Lookup(ctx context.Context, query *apitypes.LookupRequest) ([
 		}
 		lookups[index] = lookup
 	}
-	return lookups, nil
+	return lookups, in.addFinalReceipts(ctx, query.Member, lookups)
 }
 
 // hashQuery validates query and returns the digests of its IDs.
@@ -105,11 +112,11 @@ func hashQuery(query *apitypes.LookupRequest) ([]types.IDDigest, error) {
 // BuildLookupResponse moves the finality proofs out of the receipts, so that each appears once.
 func (in *Ingress) BuildLookupResponse(lookups []apitypes.Lookup) (*apitypes.LookupResponse, error) {
 	response, isListed := &apitypes.LookupResponse{Lookups: lookups}, make(map[uint64]bool)
-	for _, lookup := range lookups {
-		receipt := lookup.Receipt
-		if receipt == nil {
-			continue
-		}
+	var receipts []*types.Receipt
+	for index := range lookups {
+		receipts = append(receipts, lookups[index].ListReceipts()...)
+	}
+	for _, receipt := range receipts {
 		if !isListed[receipt.Height] {
 			encoded, err := in.encodeFinality(receipt.Finality)
 			if err != nil {

@@ -231,7 +231,7 @@ func (s *peerSearch) verifyReceipts(encoded [][]byte) (_ map[types.IDDigest]*typ
 			}
 			s.receipts[string(data)] = receipt
 		}
-		receipts[types.NewIDDigest(receipt.Member, receipt.GetProvenID())] = receipt
+		receipts[receipt.GetIndexDigest()] = receipt
 	}
 	return receipts, nil
 }

@@ -34,8 +34,14 @@ const (
 type outcomeBlock struct {
 	finality *types.FinalityProof
 	tree     *merkle.Tree
-	// listKeys returns the signing key of each leaf of tree.
-	listKeys func() []*types.PublicKey
+	// listVariants returns that of each item in tree.
+	listVariants func() []itemVariant
+}
+
+// itemVariant has the fields of a leaf in which two signatures of one item can differ.
+type itemVariant struct {
+	key   *types.PublicKey
+	terms types.Terms
 }
 
 // outcome is the first outcome of an ID, or has a nil block.
@@ -130,13 +136,13 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
 func (t *pendingTable) resolveIncluded(finalized *ledger.Finalized) {
 	block := &outcomeBlock{finality: finalized.Proof, tree: finalized.Result.Outcomes}
-	block.listKeys = sync.OnceValue(func() (keys []*types.PublicKey) {
+	block.listVariants = sync.OnceValue(func() (variants []itemVariant) {
 		for item := range finalized.Block.Items() {
-			keys = append(keys, item.Key)
+			variants = append(variants, itemVariant{item.Key, item.Terms})
 		}
-		return keys
+		return variants
 	})
-	for index, entry := range t.ids.FindAll(finalized.Result.IDs) {
+	for index, entry := range t.ids.FindAll(finalized.Result.IDs[:len(finalized.Block.Results.Outcomes)]) {
 		if code := finalized.Block.Results.Outcomes[index]; code != types.OutcomeDuplicate {
 			entry.outcome = outcome{block: block, index: uint32(index), code: code}
 			t.ids.Delete(finalized.Result.IDs[index])

@@ -53,9 +53,9 @@ func (b *outcomeBlock) getHeight() uint64 { return b.finality.ProvenHeader().Hei
 // buildOutcome returns the item's answer.
 func (i *item) buildOutcome() apitypes.Outcome {
 	answer := apitypes.Outcome{ID: string(i.id)}
-	switch otherKey, isSame := i.matchContent(); {
+	switch otherKey, otherTerms, isSame := i.matchContent(); {
 	case isSame:
-		answer.Key = otherKey
+		answer.Key, answer.Terms = otherKey, otherTerms
 		answer.Status, answer.Reason, answer.Height, answer.Index = i.code.Status(), i.code.Reason(), i.block.getHeight(), i.index
 	case i.block != nil:
 		answer.Error = apitypes.NewProblem(apitypes.CodeIDConflict, "ID %q was used with other content at height %d", i.id, i.block.getHeight())
@@ -78,13 +78,11 @@ func (in *Ingress) buildBlockProof(items []*item) (apitypes.BlockProof, error) {
 		indexes[position] = item.index
 	}
 	finality := items[0].block.finality
-	nodes := multiproof.Build(indexes, finality.ProvenHeader().OutcomeCount, func(level, index int) [32]byte {
-		// The node is on the path of every item below its sibling.
-		position, _ := slices.BinarySearchFunc(items, uint32(index^1)<<level, func(candidate *item, first uint32) int { return cmp.Compare(candidate.index, first) })
+	nodes := multiproof.BuildFromPaths(indexes, finality.ProvenHeader().OutcomeCount, func(position, level int) [32]byte {
 		if stored := items[position].stored; stored != nil {
 			return stored.Path[level]
 		}
-		return items[position].block.tree.Node(level, index)
+		return items[position].block.tree.Node(level, int(indexes[position]>>level^1))
 	})
 	encoded, err := in.encodeFinality(finality)
 	return apitypes.BlockProof{Finality: encoded, Nodes: nodes}, err

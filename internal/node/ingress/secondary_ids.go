@@ -13,7 +13,7 @@ func (s *submission) addItems(transaction *transaction) {
 	firstIndex := len(s.items)
 	for index, raw := range transaction.raw.Items() {
 		digest := transaction.raw.IDs[index]
-		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: digest}
+		added := item{transaction: transaction, kind: raw.Kind, bytes: raw.Bytes, id: raw.ID, digest: digest, terms: raw.Terms}
 		if raw.Kind == types.ItemSecondaryID {
 			transfer := &s.items[len(s.items)-1]
 			transfer.secondaryIDs = append(transfer.secondaryIDs, added)

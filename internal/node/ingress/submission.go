@@ -60,6 +60,7 @@ type item struct {
 	kind        types.ItemKind
 	bytes, id   []byte
 	digest      types.IDDigest
+	terms       types.Terms
 	outcome
 	// stored is set if the outcome came from history.
 	stored *history.Outcome
@@ -73,25 +74,32 @@ type item struct {
 	prunedProblem *apitypes.Problem
 }
 
-// matchContent reports whether the ID has an outcome for this item's content.
-// otherKey is set if a key other than the transaction's signed that outcome's item.
-func (i *item) matchContent() (otherKey *types.PublicKey, isSame bool) {
+// matchContent reports whether the ID has an outcome for this item's content. otherKey and
+// otherTerms are set if that outcome's item differs from this one in them.
+func (i *item) matchContent() (otherKey *types.PublicKey, otherTerms *types.Terms, isSame bool) {
 	if i.block == nil {
-		return nil, false
+		return nil, nil, false
 	}
-	if i.hasLeafWithKey(i.transaction.raw.Key) {
-		return nil, true
+	if i.hasLeaf(itemVariant{i.transaction.raw.Key, i.terms}) {
+		return nil, nil, true
 	}
+	var first itemVariant
 	if i.stored != nil {
-		otherKey = i.stored.Item.Key
+		first = itemVariant{i.stored.Item.Key, i.stored.Item.Terms}
 	} else {
-		otherKey = i.block.listKeys()[i.index]
+		first = i.block.listVariants()[i.index]
 	}
-	return otherKey, i.hasLeafWithKey(otherKey)
+	if first.terms != i.terms {
+		otherTerms = new(first.terms)
+	}
+	if otherTerms == nil || *first.key != *i.transaction.raw.GetMemberKey() {
+		otherKey = first.key
+	}
+	return otherKey, otherTerms, i.hasLeaf(first)
 }
 
-func (i *item) hasLeafWithKey(key *types.PublicKey) bool {
-	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: key, Kind: i.kind}
+func (i *item) hasLeaf(variant itemVariant) bool {
+	raw := types.RawItem{Bytes: i.bytes, Member: i.transaction.raw.Member, Key: variant.key, Kind: i.kind, Terms: variant.terms}
 	leaf := raw.HashOutcome(i.block.finality.ProvenHeader().Rules(), i.code)
 	if i.stored != nil {
 		return leaf == i.stored.Leaf

@@ -103,8 +103,16 @@ func TestEntriesMustMatchBalances(t *testing.T) {
 	_, side := newHistory()
 	table := testnet.Must(readBalances(side.Ledger))
 	entry := types.Entry{From: types.NewDepositAccount(0), To: testnet.NewAccount(1, 3), Amount: 1000_00}
-	if table.applyEntry(&entry) != nil || table.applyEntry(&entry) == nil || table.compareWithLedger(side.Ledger) == nil {
+	applyEntries := func(entries ...types.Entry) error {
+		return table.applyEntries(slices.Values(entries), func(*types.Entry) {})
+	}
+	if applyEntries(entry) != nil || table.compareWithLedger(side.Ledger) == nil || applyEntries(entry) == nil {
 		t.Fatal("expected an error for the overdraft and for the entry that the ledger lacks")
+	}
+	forth := types.Entry{From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 1 << 60, IsGrouped: true}
+	back := types.Entry{From: forth.To, To: forth.From, Amount: forth.Amount, IsGrouped: true}
+	if applyEntries(forth, back) != nil || applyEntries(forth) == nil {
+		t.Fatal("expected an error only for the group that leaves an overdraft")
 	}
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"iter"
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/types"
@@ -36,13 +37,35 @@ func (t balanceTable) ensureBalance(account types.Account) *uint64 {
 	return &amounts[account.Number]
 }
 
-func (t balanceTable) applyEntry(entry *types.Entry) error {
+// applyEntries applies a block's entries in order, except that the credits of a group precede its debits.
+func (t balanceTable) applyEntries(entries iter.Seq[types.Entry], visit func(*types.Entry)) error {
+	var debits []types.Entry
+	for entry := range entries {
+		visit(&entry)
+		if debits = append(debits, entry); !entry.IsGrouped {
+			if err := t.applyDebits(debits); err != nil {
+				return err
+			}
+			debits = debits[:0]
+		}
+		*t.ensureBalance(entry.To) += entry.Amount
+	}
+	return t.applyDebits(debits)
+}
+
+func (t balanceTable) applyDebits(entries []types.Entry) (err error) {
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = t.applyDebit(&entries[index])
+	}
+	return err
+}
+
+func (t balanceTable) applyDebit(entry *types.Entry) error {
 	source := t.ensureBalance(entry.From)
 	if *source < entry.Amount {
 		return fmt.Errorf("entry %d takes %d minor units from %v, which has %d", entry.Index, entry.Amount, entry.From, *source)
 	}
 	*source -= entry.Amount
-	*t.ensureBalance(entry.To) += entry.Amount
 	return nil
 }
 

@@ -165,13 +165,7 @@ func (r *replay) checkBlock(height uint64) error {
 	if err := r.replayer.ApplyBlock(block); err != nil {
 		return err
 	}
-	for entry := range block.Entries() {
-		r.summary.EntryCounts[entry.Kind]++
-		if err := r.balances.applyEntry(&entry); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.balances.applyEntries(block.Entries(), func(entry *types.Entry) { r.summary.EntryCounts[entry.Kind]++ })
 }
 
 // checkProofs verifies the proofs that the node would serve for header.

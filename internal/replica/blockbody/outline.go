@@ -57,7 +57,7 @@ func (o *Outline) EstimateBytes() int {
 	const headerBytes, aggregateBytes, postingBytes = 300, 400, 32
 	votes := &o.Votes
 	aggregateCount := len(votes.Certificates) + 2*len(votes.Evidence) + len(votes.StrayVotes) + len(votes.LateVotes)
-	resultBytes := len(o.Results.Outcomes) + postingBytes*len(o.Results.Rewards)
+	resultBytes := len(o.Results.Outcomes) + postingBytes*len(o.Results.Rewards) + types.MaxLaterOutcomeBytes*len(o.Results.Later)
 	batchBytes := sha256.Size*len(o.BatchHashes) + o.CountBatchBytes()
 	return headerBytes + aggregateBytes*aggregateCount + resultBytes + batchBytes
 }

@@ -63,31 +63,55 @@ func (d *decoder) markMalformed() { d.inputOffset, d.isMalformed = len(d.input),
 
 func (d *decoder) decodeTransaction(signerIndex uint64, hasDetails bool) {
 	format, expiryDifference, itemCount := d.readInteger(), d.readInteger(), d.readInteger()
-	d.previous.expiryMillis += int64(expiryDifference>>1) ^ -int64(expiryDifference&1)
-	hasKinds, hasSecondaryIDs := types.HasItemKinds(byte(format)&^secondaryIDsFlag), format&secondaryIDsFlag != 0
-	output := append(append(d.output, byte(format)&^secondaryIDsFlag), d.getSigner(signerIndex)...)
+	d.previous.expiryMillis += decodeZigzag(expiryDifference)
+	hasKinds, hasMixedKinds := types.HasItemKinds(byte(format)&^mixedKindsFlag), format&mixedKindsFlag != 0
+	output := append(append(d.output, byte(format)&^mixedKindsFlag), d.getSigner(signerIndex)...)
 	d.output = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(output, uint64(d.previous.expiryMillis)), uint16(itemCount))
 	for ; itemCount > 0 && d.canContinue(); itemCount-- {
 		kind := types.ItemTransfer
-		if hasSecondaryIDs {
+		if hasMixedKinds {
 			kind = types.ItemKind(d.readInteger())
 		}
 		if hasKinds {
 			d.output = append(d.output, byte(kind))
 		}
 		if kind == types.ItemSecondaryID {
-			d.decodeID(&d.previous.secondaryID)
+			d.decodeID(&d.previous.secondaryID, 1)
 			continue
 		}
-		d.decodeID(&d.previous.id)
+		d.decodeID(&d.previous.id, 1)
 		fromNumber, recipient, toNumber, amount := d.readInteger(), d.getSigner(d.readInteger()), d.readInteger(), d.readInteger()
 		output = append(binary.BigEndian.AppendUint32(d.output, uint32(fromNumber)), recipient[min(keyBytes, len(recipient)):]...)
 		d.output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, uint32(toNumber)), amount)
-		if d.decodeText(&d.previous.memo, 2); hasDetails {
+		if kind == types.ItemTransfer {
+			d.decodeText(&d.previous.memo, 2)
+		} else {
+			d.decodeMemoAndTerms(kind)
+		}
+		if hasDetails {
 			d.decodeText(&d.previous.details, 2)
 		}
 	}
 	d.copyBytes(uint64(len(types.Signature{})))
+}
+
+func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }
+
+func (d *decoder) decodeMemoAndTerms(kind types.ItemKind) {
+	if hasPaymentID(kind) {
+		d.decodeID(&d.previous.memo, 2)
+	} else {
+		d.decodeText(&d.previous.memo, 2)
+	}
+	if kind.HasDeadline() {
+		d.output = binary.BigEndian.AppendUint64(d.output, uint64(d.previous.expiryMillis+decodeZigzag(d.readInteger())))
+	}
+	if kind == types.ItemQueued {
+		d.output = append(d.output, byte(d.readInteger()))
+	}
+	if kind.HasReasonCode() {
+		d.copyBytes(uint64(len(types.ReasonCode{})))
+	}
 }
 
 func (d *decoder) getSigner(index uint64) []byte {
@@ -122,11 +146,14 @@ func (d *decoder) copyBytes(length uint64) {
 }
 
 // decodeID is decodeText for an ID, which may be a packed UUID.
-func (d *decoder) decodeID(previous *span) {
+func (d *decoder) decodeID(previous *span, lengthBytes int) {
 	input := d.input[d.inputOffset:]
 	if len(input) <= uuidBytes || input[0] != uuidTag {
-		d.decodeText(previous, 1)
+		d.decodeText(previous, lengthBytes)
 		return
+	}
+	if lengthBytes == 2 {
+		d.output = append(d.output, 0)
 	}
 	d.output = uuidtext.Append(append(d.output, uuidTextBytes), (*[uuidBytes]byte)(input[1:]), 0)
 	d.inputOffset += 1 + uuidBytes

@@ -11,7 +11,8 @@ import (
 //
 //	literal:     0, length, bytes
 //	transaction: 1 + 2*signer index + has details, format, expiry difference, item count, items, signature
-//	item:        [kind,] ID, from number, recipient's signer index, to number, amount, memo text, [details text]
+//	item:        [kind,] ID, from number, recipient's signer index, to number, amount, memo text, [terms,] [details text]
+//	terms:       [deadline minus expiry,] [priority,] [4 bytes of a reason code], as far as the kind has them
 //	ID:          text, or uuidTag and 16 bytes
 //	text:        [shared prefix length, shared suffix length,] length of the rest, the rest
 //
@@ -20,9 +21,9 @@ import (
 // the kind and the ID. Only formats with item kinds have uuidTag, because earlier releases cannot decode it.
 const (
 	literalTag = 0
-	// secondaryIDsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
-	secondaryIDsFlag = 0x20
-	wordBytes        = 8
+	// mixedKindsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
+	mixedKindsFlag = 0x20
+	wordBytes      = 8
 	// uuidTag exceeds every length of an ID, and takes one byte. The UUID has lowercase digits, as a UETR has.
 	uuidTag       = 127
 	uuidBytes     = uuidtext.PackedBytes
@@ -72,16 +73,16 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 		tag++
 	}
 	e.writeInteger(tag)
-	format, hasSecondaryIDs := uint64(raw.Bytes[0]), raw.SecondaryIDCount > 0
-	if hasSecondaryIDs {
-		format |= secondaryIDsFlag
+	format, hasMixedKinds := uint64(raw.Bytes[0]), raw.SecondaryIDCount+raw.ExtendedCount > 0
+	if hasMixedKinds {
+		format |= mixedKindsFlag
 	}
 	e.writeInteger(format)
 	expiryMillis := raw.Expiry.UnixMilli()
 	e.output, e.previous.expiryMillis = binary.AppendVarint(e.output, expiryMillis-e.previous.expiryMillis), expiryMillis
 	e.writeInteger(uint64(raw.ItemCount))
 	for _, item := range raw.Items() {
-		if hasSecondaryIDs {
+		if hasMixedKinds {
 			if e.writeInteger(uint64(item.Kind)); item.Kind == types.ItemSecondaryID {
 				e.writeText(item.ID, &e.previous.secondaryID, true)
 				continue
@@ -96,12 +97,30 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 		e.writeInteger(recipientIndex)
 		e.writeInteger(uint64(item.ToNumber))
 		e.writeInteger(item.Amount)
-		if e.writeText(item.Memo(), &e.previous.memo, false); raw.HasDetails {
+		if e.writeText(item.Memo(), &e.previous.memo, hasPaymentID(item.Kind)); item.Kind != types.ItemTransfer {
+			e.writeTerms(item.Kind, item.Terms)
+		}
+		if raw.HasDetails {
 			e.writeText(item.Details(), &e.previous.details, false)
 		}
 	}
 	e.output = append(e.output, raw.Signature()[:]...)
 	return true
+}
+
+// hasPaymentID reports whether the memo of an item of kind is an ID, and so may be a packed UUID.
+func hasPaymentID(kind types.ItemKind) bool { return !kind.IsPayment() }
+
+func (e *encoder) writeTerms(kind types.ItemKind, terms types.Terms) {
+	if kind.HasDeadline() {
+		e.output = binary.AppendVarint(e.output, int64(terms.Deadline)-e.previous.expiryMillis)
+	}
+	if kind == types.ItemQueued {
+		e.writeInteger(uint64(terms.Priority))
+	}
+	if kind.HasReasonCode() {
+		e.output = append(e.output, terms.ReasonCode[:]...)
+	}
 }
 
 func (e *encoder) writeInteger(value uint64) { e.output = binary.AppendUvarint(e.output, value) }

@@ -104,7 +104,7 @@ const (
 	maxProofBytes   = 2 << 20
 	maxSegmentBytes = 4 << 20
 	// MaxBlockMessageBytes holds the largest block with its votes and results.
-	MaxBlockMessageBytes = types.MaxBlockBytesLimit + 6<<20
+	MaxBlockMessageBytes = types.MaxBlockBytesLimit + 6<<20 + types.MaxLaterOutcomesPerBlock*types.MaxLaterOutcomeBytes
 )
 
 var kinds = [KindCount]struct {

@@ -13,6 +13,9 @@ type Balance struct{ Height, Amount uint64 }
 
 // ApplyEntry returns account's balance after entry, given its balance before.
 func ApplyEntry(balance uint64, account types.Account, entry *types.Entry) uint64 {
+	if entry.Kind == types.EntryNotice {
+		return balance
+	}
 	if entry.From == account {
 		balance -= entry.Amount
 	}
@@ -65,7 +68,7 @@ func (x *Index) applyChunkPrefix(first types.Account, end Position, amounts []ui
 	if end.Index == 0 {
 		return 0, nil
 	}
-	reader := entryReader{blockReader: blockReader{index: x}, selector: types.SelectMember(first.Member)}
+	reader := entryReader{blockReader: blockReader{index: x}, Selection: Selection{Accounts: types.SelectMember(first.Member), OmitsItemFields: true}}
 	defer reader.releaseBuffers()
 	if err := reader.seekBlock(end.Height); err != nil {
 		return 0, err

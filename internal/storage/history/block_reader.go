@@ -34,6 +34,9 @@ type blockReader struct {
 	// group is the one at groupIndex, unless it is empty.
 	group      itemGroup
 	groupIndex int
+	// laterPage is the one at laterPageIndex, unless it is nil.
+	laterPage      laterPage
+	laterPageIndex int
 }
 
 // releaseBuffers lets other readers reuse the buffers. The call is optional without keepsFileOpen.
@@ -47,7 +50,7 @@ func (r *blockReader) seekBlock(height uint64) (err error) {
 	if r.layout == nil || r.layout.header.Height != height {
 		r.layout, err = r.index.readLayout(height)
 		r.recent, r.items, r.group = r.index.published.findRecent(height), r.items[:0], itemGroup{}
-		r.wholeBatch = nil
+		r.wholeBatch, r.laterPage = nil, nil
 	}
 	return err
 }
@@ -70,22 +73,48 @@ func (r *blockReader) readBatch(batchIndex int) ([]byte, error) {
 	return batch, nil
 }
 
-func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
+// readDigest returns the digest under which the leaf at position is indexed, or zero if it has used no ID.
+func (r *blockReader) readDigest(position Position) (types.IDDigest, error) {
 	if r.remote.hasPosition(position) {
-		return r.remote.fetchItem(position)
+		return r.remote.fetchDigest(position)
 	}
+	if err := r.seekBlock(position.Height); err != nil {
+		return types.IDDigest{}, err
+	}
+	if index := int(position.Index); index >= r.layout.countItems() && index < r.layout.countLeaves() {
+		later, err := r.readLater(index)
+		if err != nil {
+			return types.IDDigest{}, err
+		}
+		return later.Digest.DeriveLaterDigest(), nil
+	}
+	item, err := r.readItem(position)
+	if err != nil || !item.Outcome.IsFirstUse() {
+		return types.IDDigest{}, err
+	}
+	return item.Digest(), nil
+}
+
+func (r *blockReader) readItem(position Position) (types.BlockItem, error) {
+	item, err := r.readItemWithoutOutcome(position)
+	if err == nil {
+		err = r.loadOutcome(&item)
+	}
+	return item, err
+}
+
+func (r *blockReader) readItemWithoutOutcome(position Position) (types.BlockItem, error) {
 	if err := r.seekBlock(position.Height); err != nil {
 		return types.BlockItem{}, err
 	}
 	index := int(position.Index)
-	if err := r.layout.checkItemIndex(index); err != nil {
+	if err := r.layout.checkIndex(index, r.layout.countItems()); err != nil {
 		return types.BlockItem{}, err
 	}
 	if err := r.loadItems(index, index+1); err != nil {
 		return types.BlockItem{}, err
 	}
-	item := r.items[index-r.items[0].Index]
-	return item, r.loadOutcome(&item)
+	return r.items[index-r.items[0].Index], nil
 }
 
 // loadOutcome sets the outcome of an item of the current block.
@@ -107,7 +136,7 @@ func (r *blockReader) loadGroup(groupIndex int) error {
 	height := r.layout.header.Height
 	return r.index.readBlockPartition(height, func(p partition) error {
 		group, err := p.readGroup(height, groupIndex)
-		if expectedCount := min(groupItems, r.layout.countItems()-groupIndex*groupItems); err == nil && len(group.outcomes) != expectedCount {
+		if expectedCount := min(groupItems, r.layout.countLeaves()-groupIndex*groupItems); err == nil && len(group.outcomes) != expectedCount {
 			err = fmt.Errorf("group %d has %d outcomes, expected %d", groupIndex, len(group.outcomes), expectedCount)
 		}
 		if err == nil {

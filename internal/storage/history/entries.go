@@ -14,18 +14,34 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
-// ScanSelected yields, in order, the entries that debit or credit an account of
-// selector, from the entry position from through lastHeight, or through the finalized
-// height if that is lower. It ends after an error, and never skips a missing block.
-// While the consumer runs, it holds at most one batch, and no lock.
-func (x *Index) ScanSelected(selector types.AccountSelector, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
-	return x.newScan(scanQuery{selector: selector, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
+// Selection says what a scan yields.
+type Selection struct {
+	// Accounts selects the entries that debit or credit one of them, and the notices from or to one.
+	Accounts        types.AccountSelector
+	IncludesNotices bool
+	// OmitsItemFields lets the entry of a later outcome lack the fields that only the payment's first block has.
+	OmitsItemFields bool
 }
 
-// ScanEntriesBackward yields, newest first, the entries of selector that precede
-// the position before, down to firstHeight.
-func (x *Index) ScanEntriesBackward(selector types.AccountSelector, before Position, firstHeight uint64) iter.Seq2[types.Entry, error] {
-	return x.newScan(scanQuery{selector: selector, direction: table.Backward, bound: before, heights: interval.New(firstHeight, before.Height)})
+func (s *Selection) matches(entry *types.Entry) bool {
+	return (s.IncludesNotices || entry.Kind != types.EntryNotice) && (s.Accounts.Matches(entry.From) || s.Accounts.Matches(entry.To))
+}
+
+// ScanForward yields, in order, the entries of selection from the entry position from through lastHeight, or
+// through the finalized height if that is lower. It ends after an error, and never skips a missing block.
+// While the consumer runs, it holds at most one batch, and no lock.
+func (x *Index) ScanForward(selection Selection, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
+	return x.newScan(scanQuery{Selection: selection, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
+}
+
+// ScanSelected is ScanForward for the complete entries of selector.
+func (x *Index) ScanSelected(selector types.AccountSelector, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
+	return x.ScanForward(Selection{Accounts: selector}, from, lastHeight)
+}
+
+// ScanBackward yields, newest first, the entries of selection that precede the position before, down to firstHeight.
+func (x *Index) ScanBackward(selection Selection, before Position, firstHeight uint64) iter.Seq2[types.Entry, error] {
+	return x.newScan(scanQuery{Selection: selection, direction: table.Backward, bound: before, heights: interval.New(firstHeight, before.Height)})
 }
 
 // ScanPenalties is ScanSelected for the penalties through the finalized height.
@@ -34,7 +50,7 @@ func (x *Index) ScanPenalties(from Position) iter.Seq2[types.Entry, error] {
 }
 
 type scanQuery struct {
-	selector         types.AccountSelector
+	Selection
 	selectsPenalties bool
 	direction        table.Direction
 	// A forward scan starts at bound, and a backward scan before it.
@@ -44,17 +60,17 @@ type scanQuery struct {
 
 func (x *Index) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
-		scanner := entryScanner{query, entryReader{blockReader: blockReader{index: x}, selector: query.selector}, yield}
+		scanner := entryScanner{query, entryReader{blockReader: blockReader{index: x}, Selection: query.Selection}, yield}
 		defer scanner.reader.releaseBuffers()
 		heights := query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
 		var err error
 		switch {
 		case query.selectsPenalties:
 			err = x.visitPostings(penaltyKey, heights, query.direction, scanner.visitPosting)
-		case query.selector.Member == "":
+		case query.Accounts.Member == "":
 			err = visitNumbers(heights, query.direction, scanner.visitBlock)
 		default:
-			err = x.visitPostings(x.getMembers().findSelectorKey(query.selector), heights, query.direction, scanner.visitPosting)
+			err = x.visitPostings(x.getMembers().findSelectorKey(query.Accounts), heights, query.direction, scanner.visitPosting)
 		}
 		if err != nil && !errors.Is(err, errScanStopped) {
 			yield(types.Entry{}, err)
@@ -84,7 +100,7 @@ func (s *entryScanner) visitBlock(height uint64) error {
 }
 
 func (s *entryScanner) visitPosting(posting table.Row) error {
-	if !s.selector.IsWildcard {
+	if !s.Accounts.IsWildcard {
 		return s.visitChunk(posting.Position)
 	}
 	return visitNumbers(interval.New(0, chunksPerBitmap-1), s.direction, func(bit uint64) error {
@@ -116,10 +132,10 @@ func (s *entryScanner) visitChunk(position uint64) error {
 	return err
 }
 
-// entryReader reads the entries of selector.
+// entryReader reads the entries of a Selection.
 type entryReader struct {
 	blockReader
-	selector types.AccountSelector
+	Selection
 	selected []types.BlockItem
 	entries  []types.Entry
 }
@@ -129,10 +145,12 @@ type entryReader struct {
 func (r *entryReader) readChunk(height uint64, chunk int) ([]types.Entry, error) {
 	// A slow consumer must not keep a whole block in memory.
 	defer func() { r.recent = nil }()
-	if r.entries = r.entries[:0]; chunk > 0 && chunk < r.layout.countChunks()-1 {
+	if r.entries = r.entries[:0]; chunk > 0 && chunk <= len(r.layout.batchEnds) {
 		return r.readBatchEntries(height, chunk-1)
+	} else if chunk > 0 && chunk < r.layout.countChunks()-1 {
+		return r.readLaterEntries(height, chunk-1-len(r.layout.batchEnds))
 	}
-	for _, entry := range r.layout.results.ListProtocolEntries(height, r.layout.countItems()) {
+	for _, entry := range r.layout.results.ListProtocolEntries(height, r.layout.countLeaves()) {
 		if (entry.Kind == types.EntryPenalty) == (chunk == 0) {
 			r.appendIfSelected(&entry)
 		}
@@ -142,7 +160,7 @@ func (r *entryReader) readChunk(height uint64, chunk int) ([]types.Entry, error)
 
 func (r *entryReader) readBatchEntries(height uint64, batchIndex int) (_ []types.Entry, err error) {
 	r.recent = r.index.published.findRecent(height)
-	if r.selected, err = r.readItems(r.selected, batchIndex, &packedbatch.Filter{Accounts: r.selector}); err != nil {
+	if r.selected, err = r.readItems(r.selected, batchIndex, &packedbatch.Filter{Accounts: r.Accounts}); err != nil {
 		return nil, err
 	}
 	for index := range r.selected {
@@ -150,15 +168,38 @@ func (r *entryReader) readBatchEntries(height uint64, batchIndex int) (_ []types
 		if err := r.loadOutcome(item); err != nil {
 			return nil, err
 		}
-		if entry, hasEntry := r.layout.results.BuildItemEntry(height, item); hasEntry {
+		if !r.IncludesNotices && item.Kind.HasNotice(item.Outcome) {
+			continue
+		}
+		if entry, hasEntry := r.layout.results.BuildItemEvent(height, item); hasEntry {
 			r.appendIfSelected(&entry)
 		}
 	}
 	return r.entries, nil
 }
 
+func (r *entryReader) readLaterEntries(height uint64, pageIndex int) ([]types.Entry, error) {
+	page, firstIndex, err := r.readLaterPage(pageIndex)
+	var payments []*types.OpenPayment
+	for offset := range page {
+		later := &page[offset]
+		if (r.IncludesNotices || later.Outcome == types.OutcomeSettled) && (r.Accounts.Matches(later.From) || r.Accounts.Matches(later.To)) {
+			entry, _ := r.layout.results.BuildLaterEntry(height, firstIndex+offset, later, nil)
+			r.entries, payments = append(r.entries, entry), append(payments, &later.OpenPayment)
+		}
+	}
+	if err != nil || r.OmitsItemFields || len(payments) == 0 {
+		return r.entries, err
+	}
+	openings, err := r.index.ReadOpenings(payments)
+	for index := range openings {
+		r.entries[index].CopyItemFields(&openings[index])
+	}
+	return r.entries[:len(openings)], err
+}
+
 func (r *entryReader) appendIfSelected(entry *types.Entry) {
-	if r.selector.Matches(entry.From) || r.selector.Matches(entry.To) {
+	if r.matches(entry) {
 		r.entries = append(r.entries, *entry)
 	}
 }

@@ -13,6 +13,7 @@ func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes 
 	reader, excerpt := blockReader{index: x}, new(types.BlockExcerpt)
 	err := reader.seekBlock(height)
 	if err == nil {
+		excerpt.LaterHash = reader.layout.laterHash
 		excerpt.Results, err = reader.readResults()
 	}
 	if err != nil || (reader.layout.header.Rules().HasDetailsRoot && reader.addDetailsProof(excerpt, entryIndexes)) {
@@ -20,7 +21,7 @@ func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes 
 	}
 	previousChunk, batchBytes := 0, 0
 	for position := 0; position < len(entryIndexes) && err == nil; position++ {
-		if chunk := reader.layout.findChunk(entryIndexes[position]); chunk > previousChunk && chunk < reader.layout.countChunks()-1 && batchBytes < maxBatchBytes {
+		if chunk := reader.layout.findChunk(entryIndexes[position]); chunk > previousChunk && chunk <= len(reader.layout.batchEnds) && batchBytes < maxBatchBytes {
 			var batch []byte
 			batch, err = reader.readBatch(chunk - 1)
 			excerpt.Batches, previousChunk, batchBytes = append(excerpt.Batches, batch), chunk, batchBytes+len(batch)
@@ -56,7 +57,7 @@ func (r *blockReader) addDetailsProof(excerpt *types.BlockExcerpt, entryIndexes 
 
 func (r *blockReader) readResults() (*types.Results, error) {
 	results := r.layout.results
-	results.Outcomes = make([]types.Outcome, 0, r.layout.countItems())
+	results.Outcomes = make([]types.Outcome, 0, r.layout.countLeaves())
 	for groupIndex := range r.layout.groupRoots {
 		if err := r.loadGroup(groupIndex); err != nil {
 			return nil, err
@@ -65,6 +66,7 @@ func (r *blockReader) readResults() (*types.Results, error) {
 			results.Outcomes = append(results.Outcomes, types.Outcome(outcome))
 		}
 	}
+	results.Outcomes = results.Outcomes[:r.layout.countItems()]
 	return &results, nil
 }
 

@@ -38,17 +38,22 @@ func (g *groupIndexer) addBlock(block *types.Block) error {
 	}
 	g.blocks.insertBlock(indexed, &g.options.limits)
 	var memberIDs, keptIDs []table.Record
-	for item := range block.Items() {
-		if !item.Outcome.IsFirstUse() {
-			continue
-		}
-		id, position := &ids[item.Index], Position{height, uint32(item.Index)}.pack()
-		if g.allIDs = append(g.allIDs, table.Record{Key: truncateID(id), Value: position}); string(item.Member) == g.member {
+	addID := func(leafIndex int, isOwn bool) {
+		id, position := &ids[leafIndex], Position{height, uint32(leafIndex)}.pack()
+		if g.allIDs = append(g.allIDs, table.Record{Key: truncateID(id), Value: position}); isOwn {
 			memberIDs = append(memberIDs, table.Record{Key: g.manifest.hasher.hashID(id), Value: position})
 		}
 		if len(g.unkeptHeights) > 0 {
 			keptIDs = append(keptIDs, table.Record{Key: g.manifest.hasher.hashID(id), Value: position})
 		}
+	}
+	for item := range block.Items() {
+		if item.Outcome.IsFirstUse() {
+			addID(item.Index, string(item.Member) == g.member)
+		}
+	}
+	for offset := range block.Results.Later {
+		addID(len(block.Results.Outcomes)+offset, block.Results.Later[offset].From.Member == g.member)
 	}
 	g.blocks.ids.Insert(memberIDs)
 	g.keptIDs.Insert(keptIDs)

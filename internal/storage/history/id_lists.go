@@ -26,18 +26,18 @@ const (
 	maxCachedPages = 4
 )
 
-// idList has the digests of a block's items, or of a part of them. That of an unused secondary ID is zero.
+// idList has the digests of a block's leaves, or of a part of them. That of an unused secondary ID is zero.
 type idList []types.IDDigest
 
 func (l *idList) Code(c *codec.Coder) {
-	codec.SliceFunc(c, (*[]types.IDDigest)(l), types.MaxItemsPerBlock, func(id *types.IDDigest) { c.Fixed(id[:]) })
+	codec.SliceFunc(c, (*[]types.IDDigest)(l), types.MaxLeavesPerBlock, func(id *types.IDDigest) { c.Fixed(id[:]) })
 }
 
 func listIDs(block *types.Block) (ids idList) {
 	for item := range block.Items() {
 		ids = append(ids, item.GetRecordedDigest())
 	}
-	return ids
+	return appendLaterDigests(ids, block)
 }
 
 // idLists has the lists of consecutive blocks.

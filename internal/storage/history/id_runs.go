@@ -10,10 +10,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// itemIndexBits holds any index below types.MaxItemsPerBlock, and leaves 40 bits for the height.
+// itemIndexBits holds any index below types.MaxLeavesPerBlock, and leaves 40 bits for the height.
 const (
 	itemIndexBits = table.LowValueBits
-	_             = uint(1<<itemIndexBits - types.MaxItemsPerBlock)
+	_             = uint(1<<itemIndexBits - types.MaxLeavesPerBlock)
 )
 
 func (p Position) pack() uint64 { return p.Height<<itemIndexBits | uint64(p.Index) }

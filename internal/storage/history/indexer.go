@@ -111,7 +111,7 @@ func (x *indexer) indexMissingBlock(yield func() error) bool {
 
 // indexStoredBlock returns the index of block and the digests of its IDs.
 func (x *indexer) indexStoredBlock(block *types.Block, yield func() error) (*blockIndex, []types.IDDigest, error) {
-	ids := make([]types.IDDigest, 0, len(block.Results.Outcomes))
+	ids := make([]types.IDDigest, 0, block.Results.CountLeaves())
 	var outcomes merkle.Tree
 	var leaves [][32]byte
 	for item := range block.Items() {
@@ -124,8 +124,11 @@ func (x *indexer) indexStoredBlock(block *types.Block, yield func() error) (*blo
 			}
 		}
 	}
+	for offset := range block.Results.Later {
+		leaves = append(leaves, block.Results.Later[offset].HashOutcome())
+	}
 	outcomes.Append(leaves...)
-	if len(ids) != len(block.Results.Outcomes) || outcomes.Root() != block.Header.OutcomeRoot {
+	if ids = appendLaterDigests(ids, block); len(ids) != block.Results.CountLeaves() || outcomes.Root() != block.Header.OutcomeRoot {
 		return nil, nil, fmt.Errorf("items of block %d do not match its outcome root", block.Header.Height)
 	}
 	indexed, err := buildBlockIndex(block, &outcomes, x.getMembers(), yield)

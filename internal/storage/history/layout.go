@@ -22,10 +22,10 @@ const (
 	groupItems          = 1 << groupHeight
 )
 
-// itemGroup describes up to groupItems consecutive items. Groups are stored apart
+// itemGroup describes up to groupItems consecutive leaves: items, and then later outcomes. Groups are stored apart
 // from the layout, so that a lookup reads only one of them.
 type itemGroup struct {
-	// outcomes has one types.Outcome per item.
+	// outcomes has one types.Outcome per leaf.
 	outcomes     []byte
 	subtreeRoots [][32]byte
 }
@@ -59,7 +59,11 @@ func codeRoots(c *codec.Coder, roots *[][32]byte, expectedCount int) {
 func countNodes(leafCount, treeHeight int) int { return (leafCount + 1<<treeHeight - 1) >> treeHeight }
 
 // buildGroups returns the groups of a block and their roots in its outcome tree.
-func buildGroups(outcomes []types.Outcome, tree *merkle.Tree) (groups []itemGroup, roots [][32]byte) {
+func buildGroups(results *types.Results, tree *merkle.Tree) (groups []itemGroup, roots [][32]byte) {
+	outcomes := slices.Clip(results.Outcomes)
+	for offset := range results.Later {
+		outcomes = append(outcomes, results.Later[offset].Outcome)
+	}
 	for codes := range slices.Chunk(outcomes, groupItems) {
 		group := itemGroup{make([]byte, len(codes)), make([][32]byte, countNodes(len(codes), subtreeHeight))}
 		for index, code := range codes {
@@ -76,10 +80,10 @@ func buildGroups(outcomes []types.Outcome, tree *merkle.Tree) (groups []itemGrou
 // blockLayout is what is needed to use one batch of a block without the others.
 //
 // A block's entries are divided into chunks: chunk 0 has the penalties, chunk n+1
-// the items of batch n, and the last chunk the payouts and rewards.
+// the items of batch n, each further one a page of later outcomes, and the last chunk the payouts and rewards.
 type blockLayout struct {
 	header types.Header
-	// results has no Outcomes: those are in the block's groups.
+	// results has no Outcomes and no Later: those are in the block's groups and later pages.
 	results types.Results
 	// batchEnds[n] is the number of items in batches 0 through n.
 	batchEnds  []uint32
@@ -88,6 +92,9 @@ type blockLayout struct {
 	transactionCount, operationCount, transactionBytes, entryCount, settledCount, duplicateCount uint32
 	// secondaryIDCount is encoded only with Rules.HasItemKinds.
 	secondaryIDCount uint32
+	// openedCount and laterHash, which is that of Results.SplitLater, are encoded unless both are zero.
+	openedCount uint32
+	laterHash   types.Hash
 }
 
 // Code defines the binary layout.
@@ -95,12 +102,16 @@ func (l *blockLayout) Code(c *codec.Coder) {
 	l.header.Code(c)
 	l.results.Code(c)
 	codec.SliceFunc(c, &l.batchEnds, types.MaxBatchesPerBlock, c.Uint32)
-	codeRoots(c, &l.groupRoots, countNodes(l.countItems(), groupHeight))
+	codeRoots(c, &l.groupRoots, countNodes(l.countLeaves(), groupHeight))
 	for _, count := range []*uint32{&l.transactionCount, &l.operationCount, &l.transactionBytes, &l.entryCount, &l.settledCount, &l.duplicateCount} {
 		c.Uint32(count)
 	}
 	if l.header.Rules().HasItemKinds {
 		c.Uint32(&l.secondaryIDCount)
+	}
+	if c.HasInput() || l.openedCount > 0 || l.laterHash != (types.Hash{}) {
+		c.Uint32(&l.openedCount)
+		l.laterHash.Code(c)
 	}
 	if !slices.IsSorted(l.batchEnds) {
 		c.Fail(errors.New("batch ends do not ascend"))
@@ -109,14 +120,21 @@ func (l *blockLayout) Code(c *codec.Coder) {
 
 func (l *blockLayout) countItems() int { return l.getFirstItem(len(l.batchEnds)) }
 
-func (l *blockLayout) checkItemIndex(index int) error {
-	if index >= l.countItems() {
-		return fmt.Errorf("block %d has %d items, none at index %d: %w", l.header.Height, l.countItems(), index, ErrNotFound)
+func (l *blockLayout) countLeaves() int { return max(l.countItems(), int(l.header.OutcomeCount)) }
+
+func (l *blockLayout) countLaterPages() int {
+	return (l.countLeaves() - l.countItems() + outcomesPerLaterPage - 1) / outcomesPerLaterPage
+}
+
+// checkIndex takes the result of countItems or countLeaves.
+func (l *blockLayout) checkIndex(index, count int) error {
+	if index >= count {
+		return fmt.Errorf("block %d has %d items, none at index %d: %w", l.header.Height, count, index, ErrNotFound)
 	}
 	return nil
 }
 
-func (l *blockLayout) countChunks() int { return len(l.batchEnds) + 2 }
+func (l *blockLayout) countChunks() int { return len(l.batchEnds) + l.countLaterPages() + 2 }
 
 // getFirstItem returns the number of items before the batch at batchIndex.
 func (l *blockLayout) getFirstItem(batchIndex int) int {
@@ -133,9 +151,13 @@ func (l *blockLayout) findBatch(itemIndex int) int {
 
 // findChunk returns the chunk that entryIndex falls into.
 func (l *blockLayout) findChunk(entryIndex uint32) int {
-	firstItemEntry := l.results.GetEntryIndex(0)
-	if entryIndex < firstItemEntry {
+	switch leafIndex := int(entryIndex) - int(l.results.GetEntryIndex(0)); {
+	case leafIndex < 0:
 		return 0
+	case leafIndex < l.countItems():
+		return 1 + l.findBatch(leafIndex)
+	case leafIndex < l.countLeaves():
+		return 1 + len(l.batchEnds) + (leafIndex-l.countItems())/outcomesPerLaterPage
 	}
-	return l.findBatch(int(entryIndex-firstItemEntry)) + 1
+	return l.countChunks() - 1
 }

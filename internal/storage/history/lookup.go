@@ -36,7 +36,8 @@ func (p Position) IsPruned() bool { return p.Index == prunedIndex }
 
 // FindOutcomes returns the item position of each ID's first outcome among the IDs on
 // the local disk, or the zero Position. Only if coverage.HasLocalIDs holds for an ID's
-// member is that the answer for all heights through coverage.Height.
+// member is that the answer for all heights through coverage.Height. The result of
+// types.IDDigest.DeriveLaterDigest finds the later outcome of a payment, and belongs to the payer.
 func (x *Index) FindOutcomes(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
 	return x.FindMemberOutcomes(ctx, "", ids)
 }
@@ -156,14 +157,14 @@ func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, cand
 		if err := ctx.Err(); err != nil {
 			return nil, wrapLookupError(err)
 		}
-		item, err := reader.readItem(next.position)
+		digest, err := reader.readDigest(next.position)
 		switch {
 		case errors.Is(err, ErrPruned), errors.Is(err, ErrBodyMissing):
 			positions[next.idIndex] = NewPrunedPosition(next.position.Height)
 		case errors.Is(err, ErrNotFound):
 		case err != nil:
 			return nil, err
-		case item.Outcome.IsFirstUse() && item.Digest() == ids[next.idIndex]:
+		case !digest.IsZero() && digest == ids[next.idIndex]:
 			positions[next.idIndex] = next.position
 		}
 	}

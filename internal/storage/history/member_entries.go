@@ -34,7 +34,7 @@ var getPageEncoder = sync.OnceValue(func() *zstd.Encoder {
 
 func getEntryPosition(entry *types.Entry) Position { return Position{entry.Height, entry.Index} }
 
-// memberEntries keeps the entries of the node's own member when their blocks are pruned.
+// memberEntries keeps the entries and notices of the node's own member when their blocks are pruned.
 type memberEntries struct{ index *Index }
 
 // saveGroup stores the entries of the stored blocks of group. It returns false until those are indexed.
@@ -61,7 +61,7 @@ func (m memberEntries) saveHeights(member string, heights interval.Range) error 
 	x, yield := m.index, m.index.newPacedYield()
 	var entries []types.Entry
 	sizeBytes := 0
-	query := scanQuery{selector: types.SelectMember(member), direction: table.Forward, heights: heights}
+	query := scanQuery{Selection: Selection{Accounts: types.SelectMember(member), IncludesNotices: true}, direction: table.Forward, heights: heights}
 	for entry, err := range x.newLocalScan(query) {
 		if err == nil && len(entries)%entriesPerPage == 0 {
 			err = yield()
@@ -146,19 +146,26 @@ func (m memberEntries) readRun(member string, height uint64, read func(segmentPa
 
 // readPage returns the first entries of query, and the heights that have no others unless the page is full.
 func (m memberEntries) readPage(query scanQuery, maxEntryCount int) (page entryPage, _ interval.Range, isFound bool) {
-	startHeight := getStart(query.heights, query.direction)
-	heights, isFound := m.readRun(query.selector.Member, startHeight, func(p segmentPartition) error {
+	detailsBytes := 0
+	heights, isFound := m.scanRun(query, func(entry *types.Entry) bool {
+		page.entries, detailsBytes = append(page.entries, *entry), detailsBytes+len(entry.Details)
+		page.isFull = len(page.entries) == maxEntryCount || detailsBytes >= targetReplyBytes
+		return !page.isFull
+	})
+	return page, heights.Intersect(query.heights), isFound
+}
+
+// scanRun is readRun for the start of query. It passes the entries to visit while that returns true.
+func (m memberEntries) scanRun(query scanQuery, visit func(*types.Entry) bool) (interval.Range, bool) {
+	return m.readRun(query.Accounts.Member, getStart(query.heights, query.direction), func(p segmentPartition) error {
 		reader := keptEntryReader{segmentPartition: p, query: query, pages: p.reader.NewTreeCursor(p.layouts)}
-		detailsBytes := 0
 		for entry := range reader.scanEntries() {
-			page.entries, detailsBytes = append(page.entries, entry), detailsBytes+len(entry.Details)
-			if page.isFull = len(page.entries) == maxEntryCount || detailsBytes >= targetReplyBytes; page.isFull {
+			if query.matches(&entry) && !visit(&entry) {
 				break
 			}
 		}
 		return cmp.Or(reader.err, reader.pages.Err())
 	})
-	return page, heights.Intersect(query.heights), isFound
 }
 
 // rewindBalances changes amounts from the balances after the block at lastHeight to those before at. lastHeight
@@ -211,7 +218,7 @@ func (r *keptEntryReader) getPositions() interval.Range {
 }
 
 func (r *keptEntryReader) scanEntries() iter.Seq[types.Entry] {
-	if r.query.selector.IsWildcard {
+	if r.query.Accounts.IsWildcard {
 		return r.scanPages
 	}
 	return r.scanPostings
@@ -236,7 +243,7 @@ func (r *keptEntryReader) scanPages(yield func(types.Entry) bool) {
 }
 
 func (r *keptEntryReader) scanPostings(yield func(types.Entry) bool) {
-	postings, key := r.reader.NewTreeCursor(r.postings), uint64(r.query.selector.Number)
+	postings, key := r.reader.NewTreeCursor(r.postings), uint64(r.query.Accounts.Number)
 	defer func() { r.err = cmp.Or(r.err, postings.Err()) }()
 	for row := range postings.ScanKey(key, r.getPositions(), r.query.direction) {
 		position := unpackPosition(row.Position)

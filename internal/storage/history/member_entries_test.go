@@ -73,7 +73,7 @@ func TestOrdinaryNodeKeepsOnlyItsMembersPrunedHistory(t *testing.T) {
 			earlier, later := slices.Clone(entries[:count]), entries[count:]
 			slices.Reverse(earlier)
 			requireEntries(t, n.ScanSelected(selector, bound, chainLength), later)
-			requireEntries(t, n.ScanEntriesBackward(selector, bound, 1), earlier)
+			requireEntries(t, n.ScanBackward(Selection{Accounts: selector}, bound, 1), earlier)
 			n.checkBalance(selector.Account(), bound, later)
 		}
 	}

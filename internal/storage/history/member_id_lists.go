@@ -38,7 +38,7 @@ func appendMemberIDs(ids []memberID, block *types.Block, member string) []member
 			ids = append(ids, memberID{item.Digest(), Position{block.Header.Height, uint32(item.Index)}})
 		}
 	}
-	return ids
+	return appendLaterIDs(ids, block.Results.Later, Position{block.Header.Height, uint32(len(block.Results.Outcomes))}, member)
 }
 
 // memberIDPage has all IDs of a member from the first height of a query through lastHeight.
@@ -49,7 +49,7 @@ type memberIDPage struct {
 
 func (p *memberIDPage) Code(c *codec.Coder) {
 	c.Uint64(&p.lastHeight)
-	codec.SliceFunc(c, &p.ids, memberIDsPerPage+types.MaxItemsPerBlock, func(id *memberID) {
+	codec.SliceFunc(c, &p.ids, memberIDsPerPage+types.MaxLeavesPerBlock, func(id *memberID) {
 		c.Fixed(id.digest[:])
 		id.position.Code(c)
 	})

@@ -74,5 +74,6 @@ func (x *Index) listMemberIDs(member string, height uint64) (ids []memberID, err
 			}
 		}
 	}
-	return ids, nil
+	err = reader.visitLaterPages(func(page laterPage, first Position) { ids = appendLaterIDs(ids, page, first, member) })
+	return ids, err
 }

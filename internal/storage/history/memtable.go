@@ -51,12 +51,13 @@ func (m *memtable) insertBlock(block *blockIndex, limits *limits) {
 	m.itemCount, m.chunksPerBlock = m.itemCount+block.countItems(), max(m.chunksPerBlock, block.countChunks())
 	// Protocol entries take memory too.
 	m.itemCount += len(block.results.Penalties) + len(block.results.Payouts) + len(block.results.Rewards)
+	m.itemCount += laterOutcomeWeight * len(block.later)
 	m.isSealed = m.itemCount >= limits.segmentItems || len(m.blocks) >= limits.segmentBlocks || m.itemCount*len(m.blocks) >= limits.segmentItemBlocks
 }
 
 func (m *memtable) insertIDs(block *blockIndex, ids []types.IDDigest, hasher idHasher) {
 	records := make([]table.Record, 0, idsPerInsert)
-	for index := range block.countItems() {
+	for index := range block.countLeaves() {
 		if block.getOutcome(index).IsFirstUse() {
 			records = append(records, table.Record{Key: hasher.hashID(&ids[index]), Value: Position{block.header.Height, uint32(index)}.pack()})
 		}
@@ -136,6 +137,10 @@ func (p memoryPartition) readLayout(height uint64) (*blockLayout, error) {
 
 func (p memoryPartition) readGroup(height uint64, groupIndex int) (itemGroup, error) {
 	return p.getBlock(height).groups[groupIndex], nil
+}
+
+func (p memoryPartition) readLaterPage(height uint64, pageIndex int) (laterPage, error) {
+	return p.getBlock(height).getLaterPage(pageIndex), nil
 }
 
 // visitPostings passes to visit the postings of one block that have one of keys and chunks.

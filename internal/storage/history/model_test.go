@@ -127,9 +127,9 @@ func (m *model) checkSelectors(t *testing.T, x *Index) {
 		expected := m.filterEntries(func(entry types.Entry) bool { return selector.Matches(entry.From) || selector.Matches(entry.To) })
 		requireEntries(t, x.ScanSelected(selector, Position{Height: m.heights.First}, math.MaxUint64), expected)
 		slices.Reverse(expected)
-		requireEntries(t, x.ScanEntriesBackward(selector, Position{Height: math.MaxUint64}, m.heights.First), expected)
+		requireEntries(t, x.ScanBackward(Selection{Accounts: selector}, Position{Height: math.MaxUint64}, m.heights.First), expected)
 		if middle := len(expected) / 2; middle > 0 {
-			requireEntries(t, x.ScanEntriesBackward(selector, Position{expected[middle].Height, expected[middle].Index}, m.heights.First), expected[middle+1:])
+			requireEntries(t, x.ScanBackward(Selection{Accounts: selector}, Position{expected[middle].Height, expected[middle].Index}, m.heights.First), expected[middle+1:])
 		}
 	}
 }

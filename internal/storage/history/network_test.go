@@ -351,10 +351,10 @@ func TestSamplesFindAnArchiveNodeThatServesNoAttestedBlock(t *testing.T) {
 
 func TestPagesCarryEveryFieldOfAnEntryAndASummary(t *testing.T) {
 	if entryCount, summaryCount := reflect.TypeFor[types.Entry]().NumField(),
-		reflect.TypeFor[Summary]().NumField(); entryCount != 12 ||
-		summaryCount != 11 {
+		reflect.TypeFor[Summary]().NumField(); entryCount != 18 ||
+		summaryCount != 13 {
 		t.Errorf(
-			"Entry has %d fields and Summary %d, expected the 12 and 11 that their queries encode",
+			"Entry has %d fields and Summary %d, expected the 18 and 13 that their queries encode",
 			entryCount,
 			summaryCount,
 		)

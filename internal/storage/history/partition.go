@@ -17,6 +17,8 @@ type partition interface {
 	readLayout(height uint64) (*blockLayout, error)
 	// readGroup requires a groupIndex that the block's layout has a root for.
 	readGroup(height uint64, groupIndex int) (itemGroup, error)
+	// readLaterPage requires a pageIndex below the layout's countLaterPages.
+	readLaterPage(height uint64, pageIndex int) (laterPage, error)
 	// readPostings returns key's postings in direction, one per chunk, for the first
 	// part of heights in that direction, and that part.
 	readPostings(key uint64, heights interval.Range, direction table.Direction) ([]table.Row, interval.Range, error)

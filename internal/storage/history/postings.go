@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// A posting says that an account has entries in a chunk of a block, and has the change
+// A posting says that an account has entries or notices in a chunk of a block, and has the change
 // of its balance there, modulo 2^64. In a segment it is a table.Row with the account's
 // key and the chunk's position. In a memtable it is a table.Record whose key is the
 // account's key followed by chunkBits with the chunk.
@@ -31,7 +31,7 @@ const (
 
 // These fail to compile if a limit of package types outgrows its field.
 const (
-	_ = uint(1<<positionChunkBits - (types.MaxBatchesPerBlock + 2))
+	_ = uint(1<<positionChunkBits - (types.MaxBatchesPerBlock + maxLaterPages + 2))
 	_ = uint(ordinalCount - (types.MaxMembers + 3))
 )
 
@@ -56,7 +56,8 @@ type blockIndex struct {
 	groups []itemGroup
 	// postings are in chunk order.
 	postings []table.Record
-	// senders has the ordinal of each item's member.
+	later    []types.LaterOutcome
+	// senders has the ordinal of each leaf's member. That of a later outcome is the payer.
 	senders []uint16
 }
 
@@ -64,18 +65,21 @@ type blockIndex struct {
 func buildBlockIndex(block *types.Block, outcomes *merkle.Tree, members *memberTable, yield func() error) (*blockIndex, error) {
 	results := &block.Results
 	protocolEntries, penaltyCount := results.ListProtocolEntries(block.Header.Height, len(results.Outcomes)), len(results.Penalties)
-	postingCount := 2 * (len(results.Outcomes) + len(protocolEntries))
-	postingCount += min(postingCount, members.countOrdinals()*((len(block.Batches)+1)/chunksPerBitmap+1)) + 1
+	postingCount := 2 * (results.CountLeaves() + len(protocolEntries))
+	postingCount += min(postingCount, members.countOrdinals()*((len(block.Batches)+len(results.Later)/outcomesPerLaterPage+2)/chunksPerBitmap+1)) + 1
 	b := blockIndexer{members: members, bitmaps: make([]uint64, members.countOrdinals()), blockIndex: &blockIndex{
-		blockLayout: blockLayout{header: block.Header, results: *results},
+		blockLayout: blockLayout{header: block.Header},
+		later:       results.Later,
 		postings:    make([]table.Record, 0, postingCount),
-		senders:     make([]uint16, len(results.Outcomes)),
+		senders:     make([]uint16, results.CountLeaves()),
 	}}
+	b.results, b.laterHash = results.SplitLater()
 	b.results.Outcomes = nil
-	b.groups, b.groupRoots = buildGroups(results.Outcomes, outcomes)
-	for _, group := range b.groups {
-		b.settledCount += uint32(bytes.Count(group.outcomes, []byte{byte(types.OutcomeSettled)}))
-		b.duplicateCount += uint32(bytes.Count(group.outcomes, []byte{byte(types.OutcomeDuplicate)}))
+	b.groups, b.groupRoots = buildGroups(results, outcomes)
+	for groupIndex, group := range b.groups {
+		codes := group.outcomes[:min(len(group.outcomes), max(0, len(results.Outcomes)-groupIndex*groupItems))]
+		b.settledCount += uint32(bytes.Count(codes, []byte{byte(types.OutcomeSettled)}))
+		b.duplicateCount += uint32(bytes.Count(codes, []byte{byte(types.OutcomeDuplicate)}))
 	}
 	if penaltyCount > 0 {
 		b.addPosting(penaltyKey, 0, 0)
@@ -87,6 +91,10 @@ func buildBlockIndex(block *types.Block, outcomes *merkle.Tree, members *memberT
 		}
 		b.advanceChunk()
 		b.addBatch(batch, results.Outcomes)
+	}
+	for pageIndex := range b.countLaterPages() {
+		b.advanceChunk()
+		b.addLaterPage(pageIndex)
 	}
 	b.advanceChunk()
 	b.addEntries(protocolEntries[penaltyCount:]...)
@@ -141,14 +149,31 @@ func (b *blockIndexer) addBatch(batch []byte, outcomes []types.Outcome) {
 			}
 		} else if item.Kind == types.ItemSecondaryID {
 			b.secondaryIDCount++
-		} else if outcome == types.OutcomeSettled {
-			recipient := b.members.findOrdinal(item.ToMember)
-			b.addMovement(buildAccountKey(sender, item.FromNumber), buildAccountKey(recipient, item.ToNumber), item.Amount)
+		} else if outcome.IsApplied() && !item.Kind.IsResolution() {
+			fromKey, toKey := buildAccountKey(sender, item.FromNumber), buildAccountKey(b.members.findOrdinal(item.ToMember), item.ToNumber)
+			if item.Kind.MovesMoney(outcome) {
+				b.addMovement(fromKey, toKey, item.Amount)
+			} else if b.addEvent(fromKey, toKey, 0); outcome.IsOpen() {
+				b.openedCount++
+			}
 		}
 		b.senders[itemIndex] = uint16(sender)
 		itemIndex++
 	}
 	b.batchEnds, b.transactionBytes = append(b.batchEnds, uint32(itemIndex)), b.transactionBytes+uint32(len(batch))
+}
+
+func (b *blockIndexer) addLaterPage(pageIndex int) {
+	page, senders := b.getLaterPage(pageIndex), b.senders[b.countItems()+pageIndex*outcomesPerLaterPage:]
+	for offset := range page {
+		later := &page[offset]
+		fromKey, toKey := b.members.findAccountKey(later.From), b.members.findAccountKey(later.To)
+		if senders[offset] = uint16(fromKey >> numberBits); later.Outcome == types.OutcomeSettled {
+			b.addMovement(fromKey, toKey, later.Amount)
+		} else {
+			b.addEvent(fromKey, toKey, 0)
+		}
+	}
 }
 
 func (b *blockIndexer) addEntries(entries ...types.Entry) {
@@ -159,6 +184,11 @@ func (b *blockIndexer) addEntries(entries ...types.Entry) {
 
 func (b *blockIndexer) addMovement(fromKey, toKey, amount uint64) {
 	b.entryCount++
+	b.addEvent(fromKey, toKey, amount)
+}
+
+// addEvent takes the amount 0 for a notice.
+func (b *blockIndexer) addEvent(fromKey, toKey, amount uint64) {
 	b.addPosting(fromKey, b.chunk, -amount)
 	b.addPosting(toKey, b.chunk, amount)
 	bit := uint64(1) << (uint(b.chunk) % chunksPerBitmap)

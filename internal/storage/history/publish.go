@@ -15,6 +15,8 @@ const (
 	minPendingBlocks = 2
 	// resultBytesPerItem covers the outcome, the ID digest and the Merkle nodes.
 	resultBytesPerItem = 1 + 16 + 64
+	// laterOutcomeBytes is about the size of a types.LaterOutcome.
+	laterOutcomeBytes = 136
 )
 
 // blockQueue is a bounded FIFO queue that evicts its oldest blocks, but always keeps the newest minBlocks.
@@ -24,7 +26,8 @@ type blockQueue struct {
 }
 
 func estimateBytes(finalized *ledger.Finalized) int {
-	return len(finalized.Block.Results.Outcomes)*resultBytesPerItem + finalized.Block.CountBatchBytes()
+	results := &finalized.Block.Results
+	return results.CountLeaves()*resultBytesPerItem + len(results.Later)*laterOutcomeBytes + finalized.Block.CountBatchBytes()
 }
 
 func (q *blockQueue) push(finalized *ledger.Finalized, minBlocks, maxBlocks, maxBytes int) {

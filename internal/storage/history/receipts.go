@@ -18,23 +18,30 @@ type Outcome struct {
 	Slot     uint64
 	Item     types.RawItem
 	Code     types.Outcome
+	// Later is set for a later outcome. Item is then that of the payment, or has no Kind if that was not read.
+	Later    *types.LaterOutcome
 	Leaf     types.Hash
 	Path     [][32]byte
 	Finality *types.FinalityProof
 }
 
-// ReadOutcomes returns the outcomes at item positions that FindOutcomes gave.
-// Outcomes of one block share their Finality pointer.
-func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outcome, error) {
-	order := make([]int, len(positions))
+// sortIndexes returns the indexes below count by ascending position, so that reads of one block are adjacent.
+func sortIndexes(count int, getPosition func(index int) Position) []int {
+	order := make([]int, count)
 	for index := range order {
 		order[index] = index
 	}
-	slices.SortFunc(order, func(a, b int) int { return positions[a].Compare(positions[b]) })
+	slices.SortFunc(order, func(a, b int) int { return getPosition(a).Compare(getPosition(b)) })
+	return order
+}
+
+// ReadOutcomes returns the outcomes at item positions that FindOutcomes gave.
+// Outcomes of one block share their Finality pointer.
+func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outcome, error) {
 	outcomes, reader := make([]Outcome, len(positions)), newOutcomeReader(x)
 	defer reader.releaseBuffers()
 	reader.remote = x.newOutcomeFetcher(ctx, positions)
-	for _, index := range order {
+	for _, index := range sortIndexes(len(positions), func(index int) Position { return positions[index] }) {
 		err := ctx.Err()
 		if err != nil {
 			return nil, err
@@ -49,16 +56,43 @@ func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outco
 // ReadReceipts is ReadOutcomes in the form of receipts, with Finality but no Eras.
 func (x *Index) ReadReceipts(ctx context.Context, positions []Position) ([]*types.Receipt, error) {
 	outcomes, err := x.ReadOutcomes(ctx, positions)
+	if err == nil {
+		err = x.loadFirstItems(ctx, outcomes)
+	}
 	if err != nil {
 		return nil, err
 	}
 	receipts := make([]*types.Receipt, len(outcomes))
 	for index, outcome := range outcomes {
-		item := types.BlockItem{RawItem: outcome.Item, Index: int(outcome.Position.Index), Outcome: outcome.Code}
-		receipts[index] = types.NewReceipt(x.genesis, outcome.Finality.ProvenHeader(), &item, outcome.Path)
+		header, leafIndex := outcome.Finality.ProvenHeader(), int(outcome.Position.Index)
+		if outcome.Later != nil {
+			receipts[index] = types.NewLaterReceipt(x.genesis, header, leafIndex, outcome.Later, &outcome.Item, outcome.Path)
+		} else {
+			item := types.BlockItem{RawItem: outcome.Item, Index: leafIndex, Outcome: outcome.Code}
+			receipts[index] = types.NewReceipt(x.genesis, header, &item, outcome.Path)
+		}
 		receipts[index].Finality = outcome.Finality
 	}
 	return receipts, nil
+}
+
+// loadFirstItems sets the Item of each later outcome that lacks it.
+func (x *Index) loadFirstItems(ctx context.Context, outcomes []Outcome) error {
+	var incomplete []*Outcome
+	var positions []Position
+	for index := range outcomes {
+		if outcome := &outcomes[index]; outcome.Item.Kind == 0 {
+			incomplete, positions = append(incomplete, outcome), append(positions, getFirstPosition(&outcome.Later.OpenPayment))
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	firstOutcomes, err := x.ReadOutcomes(ctx, positions)
+	for index := range firstOutcomes {
+		incomplete[index].Item = firstOutcomes[index].Item
+	}
+	return err
 }
 
 // outcomeReader caches what the proofs of neighboring items share.
@@ -95,7 +129,9 @@ func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 	if !item.Outcome.IsFirstUse() {
 		return Outcome{}, fmt.Errorf("block %d has no outcome at item index %d: %w", position.Height, position.Index, ErrNotFound)
 	}
-	outcome.Item, outcome.Code = copyProvenFields(&item.RawItem), item.Outcome
+	if outcome.Code = item.Outcome; outcome.Later == nil {
+		outcome.Item = copyProvenFields(&item.RawItem)
+	}
 	return outcome, nil
 }
 
@@ -103,7 +139,7 @@ func (r *outcomeReader) readOutcome(position Position) (Outcome, error) {
 func copyProvenFields(item *types.RawItem) types.RawItem {
 	return types.RawItem{
 		Bytes: bytes.Clone(item.Bytes), Member: bytes.Clone(item.Member), Key: new(*item.Key), ID: bytes.Clone(item.ID),
-		Kind: item.Kind, TransferBytes: bytes.Clone(item.TransferBytes),
+		Kind: item.Kind, Terms: item.Terms, TransferKind: item.TransferKind, TransferBytes: bytes.Clone(item.TransferBytes),
 		FromNumber: item.FromNumber, ToNumber: item.ToNumber, ToMember: bytes.Clone(item.ToMember), Amount: item.Amount,
 	}
 }
@@ -136,15 +172,25 @@ func (r *outcomeReader) seekProof(height uint64) (err error) {
 	return nil
 }
 
-// proveItem returns the item at outcome.Position, and sets the leaf and the path.
+// proveItem returns the item at outcome.Position, and sets the leaf and the path. For a later
+// outcome it sets outcome.Later, and the item has only an index and an outcome.
 func (r *outcomeReader) proveItem(outcome *Outcome) (types.BlockItem, error) {
 	index := int(outcome.Position.Index)
-	if err := r.layout.checkItemIndex(index); err != nil {
+	if err := r.layout.checkIndex(index, r.layout.countLeaves()); err != nil {
 		return types.BlockItem{}, err
+	}
+	if index >= r.layout.countItems() {
+		later, err := r.readLater(index)
+		if err != nil {
+			return types.BlockItem{}, err
+		}
+		outcome.Later = new(*later)
 	}
 	if r.recent != nil {
 		tree := r.recent.Result.Outcomes
-		outcome.Leaf, outcome.Path = tree.Leaf(index), tree.Path(index)
+		if outcome.Leaf, outcome.Path = tree.Leaf(index), tree.Path(index); outcome.Later != nil {
+			return types.BlockItem{Index: index, Outcome: outcome.Later.Outcome}, nil
+		}
 		return r.readItem(outcome.Position)
 	}
 	if err := r.loadSubtree(index); err != nil {
@@ -182,18 +228,16 @@ func (r *outcomeReader) loadSubtree(itemIndex int) error {
 	if err := r.loadGroup(itemIndex / groupItems); err != nil {
 		return err
 	}
-	header, itemCount, treeHeight := &r.layout.header, r.layout.countItems(), r.group.getSubtreeHeight()
+	header, itemCount, treeHeight := &r.layout.header, r.layout.countLeaves(), r.group.getSubtreeHeight()
 	firstItem := itemIndex >> treeHeight << treeHeight
 	leaves, endItem := r.leaves[:0], min(firstItem+1<<treeHeight, itemCount)
 	r.leaves, r.subtreeItems, r.subtreeHeight = leaves, r.subtreeItems[:0], treeHeight
 	for index := firstItem; index < endItem; index++ {
-		if err := r.loadItems(index, endItem); err != nil {
+		leaf, err := r.appendSubtreeItem(index, endItem)
+		if err != nil {
 			return err
 		}
-		item := r.items[index-r.items[0].Index]
-		item.Outcome = types.Outcome(r.group.outcomes[index%groupItems])
-		leaves = append(leaves, item.HashOutcome(header.Rules(), item.Outcome))
-		r.subtreeItems = append(r.subtreeItems, item)
+		leaves = append(leaves, leaf)
 	}
 	if r.groupTree == nil || r.groupTreeIndex != r.groupIndex {
 		r.groupTree, r.groupTreeIndex = merkle.Build(r.group.subtreeRoots), r.groupIndex
@@ -206,4 +250,23 @@ func (r *outcomeReader) loadSubtree(itemIndex int) error {
 		return r.index.explainFailure(header.Height, err)
 	}
 	return nil
+}
+
+// appendSubtreeItem adds the leaf at index, in the loaded group, to subtreeItems, and returns its hash.
+func (r *outcomeReader) appendSubtreeItem(index, endIndex int) (types.Hash, error) {
+	if index >= r.layout.countItems() {
+		later, err := r.readLater(index)
+		if err != nil {
+			return types.Hash{}, err
+		}
+		r.subtreeItems = append(r.subtreeItems, types.BlockItem{Index: index, Outcome: later.Outcome})
+		return later.HashOutcome(), nil
+	}
+	if err := r.loadItems(index, endIndex); err != nil {
+		return types.Hash{}, err
+	}
+	item := r.items[index-r.items[0].Index]
+	item.Outcome = types.Outcome(r.group.outcomes[index%groupItems])
+	r.subtreeItems = append(r.subtreeItems, item)
+	return item.HashOutcome(r.layout.header.Rules(), item.Outcome), nil
 }

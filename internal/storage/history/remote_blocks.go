@@ -30,21 +30,34 @@ func (q *heightQuery) answer(x *Index) (codec.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		return excerpt.Results, nil
+		return (*resultsExcerpt)(excerpt), nil
 	}
 	return x.ReadOwnBlock(q.height)
 }
 
+// resultsExcerpt is the answer to queryResults. Its Results is not nil.
+type resultsExcerpt types.BlockExcerpt
+
+func (e *resultsExcerpt) Code(c *codec.Coder) {
+	if e.Results.Code(c); c.HasInput() || e.LaterHash != (types.Hash{}) {
+		e.LaterHash.Code(c)
+	}
+}
+
 // Code defines the binary layout.
 func (s *Summary) Code(c *codec.Coder) {
+	codeCounts := func(counts ...*int) {
+		for _, count := range counts {
+			value := uint32(*count)
+			c.Uint32(&value)
+			*count = int(value)
+		}
+	}
 	s.Header.Code(c)
-	for _, count := range []*int{
-		&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount, &s.SecondaryIDCount,
-		&s.SettledCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount,
-	} {
-		value := uint32(*count)
-		c.Uint32(&value)
-		*count = int(value)
+	codeCounts(&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount, &s.SecondaryIDCount,
+		&s.SettledCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount)
+	if c.HasInput() || s.OpenedCount+s.ClosedCount > 0 {
+		codeCounts(&s.OpenedCount, &s.ClosedCount)
 	}
 }
 
@@ -127,12 +140,12 @@ func (x *blockFetcher) fetchRemoteExcerpt(height uint64, entryIndexes []uint32) 
 	err := x.fetchVerified(&heightQuery{queryResults, height}, func(reply []byte, header *types.Header) error {
 		results := new(types.Results)
 		candidate := &types.BlockExcerpt{Results: results}
-		if err := codec.Decode(reply, results); err != nil {
+		if err := codec.Decode(reply, (*resultsExcerpt)(candidate)); err != nil {
 			return err
 		} else if err := candidate.CheckParts(header); err != nil {
 			return err
 		}
-		isItem := func(index uint32) bool { return index-results.GetEntryIndex(0) < header.OutcomeCount }
+		isItem := func(index uint32) bool { return index-results.GetEntryIndex(0) < uint32(len(results.Outcomes)) }
 		hasNoDetails := header.Rules().HasDetailsRoot && results.DetailsRoot == types.Hash{}
 		if hasNoDetails || !slices.ContainsFunc(entryIndexes, isItem) {
 			excerpt = candidate

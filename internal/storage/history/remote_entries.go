@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
@@ -28,14 +29,16 @@ type entriesQuery struct {
 
 func (q *entriesQuery) Code(c *codec.Coder) {
 	isBackward := q.direction == table.Backward
-	c.String(&q.selector.Member, types.MaxMemberNameBytes)
-	c.Uint32(&q.selector.Number)
-	c.Bool(&q.selector.IsWildcard)
+	c.String(&q.Accounts.Member, types.MaxMemberNameBytes)
+	c.Uint32(&q.Accounts.Number)
+	c.Bool(&q.Accounts.IsWildcard)
 	c.Bool(&q.selectsPenalties)
 	c.Bool(&isBackward)
 	q.bound.Code(c)
 	q.heights.Code(c)
-	c.Uint32(&q.maxEntryCount)
+	if c.Uint32(&q.maxEntryCount); c.HasInput() || q.IncludesNotices {
+		c.Bool(&q.IncludesNotices)
+	}
 	if q.direction = table.Forward; isBackward {
 		q.direction = table.Backward
 	}
@@ -50,7 +53,7 @@ func (q *entriesQuery) getHeights() interval.Range { return q.heights }
 // limitHeights returns the first part of the heights, in the scan's direction, that one query may cover.
 func (q *scanQuery) limitHeights() interval.Range {
 	switch {
-	case q.selector.Member != "" || q.selectsPenalties || q.heights.Count() <= maxUnfilteredHeights:
+	case q.Accounts.Member != "" || q.selectsPenalties || q.heights.Count() <= maxUnfilteredHeights:
 		return q.heights
 	case q.direction == table.Backward:
 		return interval.New(q.heights.Last-maxUnfilteredHeights+1, q.heights.Last)
@@ -100,6 +103,27 @@ func (p *entryPage) Code(c *codec.Coder) {
 	if c.Bool(&p.isFull); p.isFull && len(p.entries) == 0 {
 		c.Fail(errors.New("a full page has no entry"))
 	}
+	// A page with only plain entries ends here.
+	if c.HasInput() || slices.ContainsFunc(p.entries, func(entry types.Entry) bool { return entry.ItemKind != 0 }) {
+		for index := range p.entries {
+			codeExtendedFields(c, &p.entries[index])
+		}
+	}
+}
+
+func codeExtendedFields(c *codec.Coder, entry *types.Entry) {
+	if c.Uint8((*uint8)(&entry.ItemKind)); entry.ItemKind == 0 {
+		return
+	}
+	deadline := uint64(entry.Terms.Deadline)
+	c.Uint8((*uint8)(&entry.Outcome))
+	c.Uint64(&deadline)
+	c.Uint8(&entry.Terms.Priority)
+	c.Fixed(entry.Terms.ReasonCode[:])
+	c.Uint64(&entry.FirstHeight)
+	c.Uint32(&entry.FirstIndex)
+	c.Bool(&entry.IsGrouped)
+	entry.Terms.Deadline = types.Deadline(deadline)
 }
 
 func (q *entriesQuery) answer(x *Index) (codec.Value, error) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,13 +45,28 @@ type itemProof struct {
 	itemIndex   uint32
 	outcome     types.Outcome
 	path        [][32]byte
+	// later is set for a later outcome, and the item is then the payment's. Only what its leaf adds to that item is encoded.
+	later *types.LaterOutcome
 }
+
+// laterProofFlag is added to the encoded itemIndex if the fields of later end the encoding.
+const laterProofFlag = 1 << 31
 
 func (p *itemProof) Code(c *codec.Coder) {
 	c.Bytes(&p.transaction, types.MaxTransactionBytes)
-	c.Uint32(&p.itemIndex)
+	flaggedIndex := p.itemIndex
+	if p.later != nil {
+		flaggedIndex |= laterProofFlag
+	}
+	c.Uint32(&flaggedIndex)
 	c.Uint8((*uint8)(&p.outcome))
 	codec.SliceFunc(c, &p.path, maxOutcomePath, func(node *[32]byte) { c.Fixed(node[:]) })
+	if p.itemIndex = flaggedIndex &^ laterProofFlag; p.itemIndex != flaggedIndex {
+		p.later = cmp.Or(p.later, new(types.LaterOutcome))
+		c.Uint64(&p.later.FirstHeight)
+		c.Uint32(&p.later.FirstIndex)
+		c.Fixed(p.later.ReasonCode[:])
+	}
 }
 
 // itemProofs belong to the first positions of an outcomesQuery.
@@ -61,10 +77,11 @@ func (p *itemProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]itemProof)(p), ma
 func (q *outcomesQuery) answer(x *Index) (codec.Value, error) {
 	var proofs itemProofs
 	var previous []byte
-	reader, sizeBytes := newOutcomeReader(x), 0
+	reader, firstReader, sizeBytes := newOutcomeReader(x), &blockReader{index: x}, 0
 	defer reader.releaseBuffers()
+	defer firstReader.releaseBuffers()
 	for index := 0; index < len(q.positions) && sizeBytes < targetReplyBytes; index++ {
-		proof, err := reader.buildItemProof(q.positions[index])
+		proof, err := reader.buildItemProof(q.positions[index], firstReader)
 		if err != nil {
 			return nil, err
 		}
@@ -78,24 +95,47 @@ func (q *outcomesQuery) answer(x *Index) (codec.Value, error) {
 	return &proofs, nil
 }
 
-func (r *outcomeReader) buildItemProof(position Position) (itemProof, error) {
+// buildItemProof reads the item of a later outcome with firstReader.
+func (r *outcomeReader) buildItemProof(position Position, firstReader *blockReader) (proof itemProof, err error) {
 	outcome := Outcome{Position: position}
 	if err := r.seekProof(position.Height); err != nil {
-		return itemProof{}, err
+		return proof, err
 	}
 	item, err := r.proveItem(&outcome)
 	if err != nil {
-		return itemProof{}, err
+		return proof, err
 	}
-	rest, err := r.readBatch(item.BatchIndex)
-	for itemIndex := item.Index - r.layout.getFirstItem(item.BatchIndex); err == nil; {
+	itemReader := &r.blockReader
+	if proof = (itemProof{outcome: item.Outcome, path: outcome.Path, later: outcome.Later}); proof.later != nil {
+		itemReader, position = firstReader, getFirstPosition(&proof.later.OpenPayment)
+	}
+	proof.transaction, proof.itemIndex, err = itemReader.readTransaction(position)
+	return proof, err
+}
+
+// readTransaction returns a copy of the transaction with the item at position, and the item's index in it.
+func (r *blockReader) readTransaction(position Position) ([]byte, uint32, error) {
+	if err := r.seekBlock(position.Height); err != nil {
+		return nil, 0, err
+	}
+	batchIndex := r.layout.findBatch(int(position.Index))
+	rest, err := r.readBatch(batchIndex)
+	for itemIndex := int(position.Index) - r.layout.getFirstItem(batchIndex); err == nil; {
 		var raw types.RawTransaction
 		if rest, err = raw.Parse(rest); err == nil && itemIndex < raw.ItemCount {
-			return itemProof{slices.Clone(raw.Bytes), uint32(itemIndex), item.Outcome, outcome.Path}, nil
+			return slices.Clone(raw.Bytes), uint32(itemIndex), nil
 		}
 		itemIndex -= raw.ItemCount
 	}
-	return itemProof{}, err
+	return nil, 0, err
+}
+
+// completeLater sets the fields of p.later that follow from item, and returns its leaf.
+func (p *itemProof) completeLater(item *types.RawItem, rules *types.Rules) types.Hash {
+	later, payment := p.later, item.Transfer()
+	later.Digest, later.Kind, later.From, later.To, later.Amount = item.Digest(), item.Kind, payment.From, payment.To, payment.Amount
+	later.FirstLeaf, later.Outcome = item.HashOutcome(rules, item.Kind.GetOpenOutcome()), p.outcome
+	return later.HashOutcome()
 }
 
 // verifyOutcome returns the outcome at position, if p proves it in the block of finality.
@@ -110,10 +150,15 @@ func (p *itemProof) verifyOutcome(position Position, finality *types.FinalityPro
 			continue
 		}
 		leaf := item.HashOutcome(header.Rules(), p.outcome)
+		if p.later != nil && item.Kind.HasDeadline() {
+			leaf = p.completeLater(&item, header.Rules())
+		} else if p.later != nil {
+			break
+		}
 		if merkle.VerifyPath(header.OutcomeRoot, leaf, int(position.Index), int(header.OutcomeCount), p.path) {
 			return Outcome{
 				Position: position, Slot: header.Slot, Item: copyProvenFields(&item), Code: p.outcome,
-				Leaf: leaf, Path: p.path, Finality: finality,
+				Later: p.later, Leaf: leaf, Path: p.path, Finality: finality,
 			}, nil
 		}
 	}
@@ -226,10 +271,16 @@ func (f *outcomeFetcher) verifyReply(q *outcomesQuery, reply []byte) (outcomes [
 	return outcomes, nil
 }
 
-// fetchItem is fetchOutcome in the form of blockReader.readItem, without a BatchIndex.
-func (f *outcomeFetcher) fetchItem(position Position) (types.BlockItem, error) {
-	outcome, err := f.fetchOutcome(position)
-	return types.BlockItem{RawItem: outcome.Item, Index: int(position.Index), Outcome: outcome.Code}, err
+// fetchDigest is fetchOutcome in the form of blockReader.readDigest.
+func (f *outcomeFetcher) fetchDigest(position Position) (types.IDDigest, error) {
+	switch outcome, err := f.fetchOutcome(position); {
+	case err != nil || !outcome.Code.IsFirstUse():
+		return types.IDDigest{}, err
+	case outcome.Later != nil:
+		return outcome.Later.Digest.DeriveLaterDigest(), nil
+	default:
+		return outcome.Item.Digest(), nil
+	}
 }
 
 // fetchFirstOutcome is fetchOutcome in the form of outcomeReader.readOutcome.

@@ -7,12 +7,15 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/types"
 )
 
 // A segment has the layouts and postings of consecutive blocks. Its layouts tree has a
-// row for each blockLayout and itemGroup, with the height as the key and the extent of
-// the encoding as the value. The layout has position 0, and group n position n+1.
-const layoutPosition = 0
+// row for each blockLayout, itemGroup and laterPage, with the height as the key and the extent of the
+// encoding as the value. The layout has position 0, group n position n+1, and the pages follow firstLaterPosition.
+const layoutPosition, firstLaterPosition = 0, 1 << 12
+
+const _ = uint(firstLaterPosition - (types.MaxLeavesPerBlock/groupItems + 2))
 
 // postingsPerRead bounds the postings that a scan holds, apart from those of one block.
 const postingsPerRead = 1024
@@ -29,6 +32,9 @@ func (m *memtable) writeSegment(writer *table.Writer, segment *run) error {
 		writeValue(block.header.Height, layoutPosition, &block.blockLayout)
 		for index := range block.groups {
 			writeValue(block.header.Height, uint64(index+1), &block.groups[index])
+		}
+		for index := range block.countLaterPages() {
+			writeValue(block.header.Height, uint64(firstLaterPosition+index), new(block.getLaterPage(index)))
 		}
 	}
 	segment.layouts, segment.lastHash = layouts.Finish(), m.blocks[len(m.blocks)-1].header.Hash()
@@ -137,6 +143,11 @@ func (p segmentPartition) readLayout(height uint64) (*blockLayout, error) {
 func (p segmentPartition) readGroup(height uint64, groupIndex int) (group itemGroup, err error) {
 	err = p.readValue(height, uint64(groupIndex+1), &group)
 	return group, err
+}
+
+func (p segmentPartition) readLaterPage(height uint64, pageIndex int) (page laterPage, err error) {
+	err = p.readValue(height, uint64(firstLaterPosition+pageIndex), &page)
+	return page, err
 }
 
 func (p segmentPartition) readValue(height, position uint64, value codec.Value) error {

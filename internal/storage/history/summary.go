@@ -13,8 +13,10 @@ type Summary struct {
 	TransactionBytes int
 	// TransferCount, OperationCount and SecondaryIDCount divide the items by kind.
 	TransferCount, OperationCount, SecondaryIDCount int
-	// SettledCount, RejectedCount and DuplicateCount divide the transfers and operations by outcome.
-	SettledCount, RejectedCount, DuplicateCount int
+	// These four divide the transfers and operations by outcome. RejectedCount includes those that have timed out at once.
+	SettledCount, RejectedCount, DuplicateCount, OpenedCount int
+	// ClosedCount is the number of later outcomes.
+	ClosedCount int
 	// EntryCount includes the entries of every kind.
 	EntryCount, PenaltyCount int
 }
@@ -37,7 +39,8 @@ func (x *Index) ReadSummary(height uint64) (Summary, error) {
 		TransferCount: primaryCount - int(layout.operationCount), OperationCount: int(layout.operationCount),
 		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
 		SettledCount: int(layout.settledCount), DuplicateCount: int(layout.duplicateCount),
-		RejectedCount:    primaryCount - int(layout.settledCount+layout.duplicateCount),
+		RejectedCount: primaryCount - int(layout.settledCount+layout.duplicateCount+layout.openedCount),
+		OpenedCount:   int(layout.openedCount), ClosedCount: layout.countLeaves() - layout.countItems(),
 		SecondaryIDCount: int(layout.secondaryIDCount),
 	}, nil
 }
@@ -66,7 +69,7 @@ func (x *Index) FindHeight(t time.Time) (uint64, error) {
 	return low, nil
 }
 
-// ListRejected returns the positions of at most limit rejected items of the block
+// ListRejected returns the positions of at most limit rejected or timed-out items of the block
 // at height, from the item at fromIndex on.
 func (x *Index) ListRejected(height uint64, fromIndex uint32, limit int) (positions []Position, err error) {
 	reader := blockReader{index: x}
@@ -77,7 +80,7 @@ func (x *Index) ListRejected(height uint64, fromIndex uint32, limit int) (positi
 		if err := reader.loadGroup(index / groupItems); err != nil {
 			return nil, err
 		}
-		if types.Outcome(reader.group.outcomes[index%groupItems]).IsRejection() {
+		if outcome := types.Outcome(reader.group.outcomes[index%groupItems]); outcome.IsRejection() || outcome == types.OutcomeTimedOut {
 			positions = append(positions, Position{height, uint32(index)})
 		}
 	}

@@ -106,11 +106,16 @@ func (u *unpacker) readRow(rowIndex int) input {
 
 // readEnvelope reads the fields of a transaction's first row that precede the signature.
 func (i *input) readEnvelope(flags uint32) (expiryDifference int64, approvals []byte) {
-	zigzag := i.readInteger()
+	expiryDifference = i.readDifference()
 	if flags&flagApprovals != 0 && len(i.data) >= 2 {
 		approvals = i.readBytes(2 + int(binary.BigEndian.Uint16(i.data)))
 	}
-	return int64(zigzag>>1) ^ -int64(zigzag&1), approvals
+	return expiryDifference, approvals
+}
+
+func (i *input) readDifference() int64 {
+	zigzag := i.readInteger()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 func (d *Directory) appendItem(output []byte, fields *input, rowIndex int, flags uint32) []byte {
@@ -123,7 +128,7 @@ func (d *Directory) appendItem(output []byte, fields *input, rowIndex int, flags
 	if suffix := d.getValue(columnIDSuffix, rowIndex); suffix != 0 {
 		output = appendSuffix(output, suffix, fields.readBytes(packedSuffixBytes))
 	}
-	if output[lengthOffset] = byte(len(output) - lengthOffset - 1); kind != types.ItemTransfer {
+	if output[lengthOffset] = byte(len(output) - lengthOffset - 1); !kind.HasTransferFields() {
 		return append(output, fields.data...)
 	}
 	recipient := d.dictionary.getName(d.getValue(columnRecipient, rowIndex))
@@ -132,7 +137,11 @@ func (d *Directory) appendItem(output []byte, fields *input, rowIndex int, flags
 	output = binary.BigEndian.AppendUint32(output, d.getValue(columnToNumber, rowIndex))
 	output = binary.BigEndian.AppendUint64(output, fields.readInteger())
 	output = appendText(output, fields.readBytes(int(d.getValue(columnMemoBytes, rowIndex))))
-	if flags&flagDetails != 0 {
+	termsBytes := kind.MeasureTerms()
+	if kind.HasDeadline() {
+		output, termsBytes = binary.BigEndian.AppendUint64(output, uint64(d.expiryMillis+fields.readDifference())), termsBytes-deadlineBytes
+	}
+	if output = append(output, fields.readBytes(termsBytes)...); flags&flagDetails != 0 {
 		output = appendText(output, fields.data)
 	}
 	return output

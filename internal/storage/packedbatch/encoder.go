@@ -82,15 +82,17 @@ func (p *Packed) addTransaction(raw *types.RawTransaction, dictionary *dictionar
 		var textBytes int
 		payload, added[columnIDSuffix], textBytes = appendPackedID(payload, item.ID)
 		added[columnKind], added[columnIDTextBytes] = uint32(item.Kind), uint32(textBytes)
-		switch item.Kind {
-		case types.ItemTransfer:
+		switch {
+		case item.Kind.HasTransferFields():
 			added[columnFromNumber], added[columnToNumber] = item.FromNumber, item.ToNumber
 			added[columnRecipient], added[columnMemoBytes] = dictionary.addName(item.ToMember), uint32(len(item.Memo()))
-			payload = append(append(binary.AppendUvarint(payload, item.Amount), item.Memo()...), item.Details()...)
-		case types.ItemOperation:
+			if payload = append(binary.AppendUvarint(payload, item.Amount), item.Memo()...); item.Kind != types.ItemTransfer {
+				payload = p.appendTerms(payload, item.Kind, item.Terms)
+			}
+			payload = append(payload, item.Details()...)
+		case item.Kind == types.ItemOperation:
 			payload = append(payload, item.Bytes[1+len(item.ID):]...)
-		case types.ItemSecondaryID:
-		default:
+		case item.Kind != types.ItemSecondaryID:
 			return false
 		}
 		added[columnPayloadBytes], start = uint32(len(payload)-start), len(payload)
@@ -98,6 +100,15 @@ func (p *Packed) addTransaction(raw *types.RawTransaction, dictionary *dictionar
 	}
 	p.Payload = payload
 	return true
+}
+
+func (p *Packed) appendTerms(payload []byte, kind types.ItemKind, terms types.Terms) []byte {
+	var buffer [2 * deadlineBytes]byte
+	encoded := kind.AppendTerms(buffer[:0], terms)
+	if kind.HasDeadline() {
+		payload, encoded = binary.AppendVarint(payload, int64(terms.Deadline)-p.expiryMillis), encoded[deadlineBytes:]
+	}
+	return append(payload, encoded...)
 }
 
 // writeDirectory writes the sizes, the first expiry, the checksums of the pages, and the columns.

@@ -11,7 +11,7 @@ import (
 type Filter struct {
 	// The items are from FirstIndex to EndIndex, which is exclusive, or 0 for the batch's end.
 	FirstIndex, EndIndex int
-	// Accounts, if it names a member, selects the transfers from or to its accounts, and all operations.
+	// Accounts, if it names a member, selects the payments and messages from or to its accounts, and all operations.
 	Accounts types.AccountSelector
 	// Sender, unless empty, selects the items of that member instead.
 	Sender string
@@ -34,12 +34,14 @@ func (f *Filter) isSelected(item *types.RawItem) bool {
 	if f.Sender != "" {
 		return f.Sender == string(item.Member)
 	}
-	if f.Accounts.Member == "" || item.Kind != types.ItemTransfer {
+	if f.Accounts.Member == "" || !concernsAccounts(item.Kind) {
 		return f.Accounts.Member == "" || item.Kind == types.ItemOperation
 	}
 	return (f.hasNumber(item.FromNumber) && string(item.Member) == f.Accounts.Member) ||
 		(f.hasNumber(item.ToNumber) && string(item.ToMember) == f.Accounts.Member)
 }
+
+func concernsAccounts(kind types.ItemKind) bool { return kind.IsPayment() || kind.IsMessage() }
 
 func (f *Filter) hasNumber(number uint32) bool {
 	return f.Accounts.IsWildcard || number == f.Accounts.Number
@@ -74,7 +76,7 @@ func (d *Directory) selectRows(ranges []rowRange, f *Filter) []rowRange {
 // It scans only the columns that name members.
 func (d *Directory) findRows(f *Filter, member *dictionaryMember, rows rowRange) {
 	addTransfer := func(index, numberColumn int) {
-		if d.getValue(columnKind, index) == uint32(types.ItemTransfer) && f.hasNumber(d.getValue(numberColumn, index)) {
+		if concernsAccounts(types.ItemKind(d.getValue(columnKind, index))) && f.hasNumber(d.getValue(numberColumn, index)) {
 			d.foundRows = append(d.foundRows, index)
 		}
 	}

@@ -6,7 +6,8 @@
 //
 //	first item of a transaction: expiry difference (varint), [approvals section], signature
 //	every item:                  the ID's text, [the ID's packed suffix]
-//	transfer:                    amount (varint), memo, details
+//	transfer:                    amount (varint), memo, [terms,] details
+//	terms:                       deadline minus the batch's first expiry (varint), and the other bytes
 //	operation:                   the bytes after the ID
 package packedbatch
 
@@ -25,6 +26,7 @@ const (
 	pageBytes      = 1024
 	keyBytes       = len(types.PublicKey{})
 	signatureBytes = len(types.Signature{})
+	deadlineBytes  = 8
 	// wordBytes of padding let every value of a column be read as a whole word.
 	wordBytes = 8
 )

@@ -150,6 +150,29 @@ func NewTransfer(id string, amount uint64, secondaryIDs ...string) types.Transfe
 	return transfer
 }
 
+// NewOpenPayment returns NewTransfer as a hold or a queued payment whose deadline is slotCount slots from Now.
+func (n *Network) NewOpenPayment(kind types.ItemKind, id string, amount uint64, slotCount int, secondaryIDs ...string) types.Transfer {
+	payment := NewTransfer(id, amount, secondaryIDs...)
+	payment.Kind, payment.Deadline = kind, types.NewDeadline(n.Now().Add(time.Duration(slotCount)*n.Genesis.SlotDuration()))
+	return payment
+}
+
+// FinalizeItems finalizes a block with one transaction for each of items, which its member signs.
+func (n *Network) FinalizeItems(items ...types.Transfer) *ledger.Finalized {
+	var batches [][]byte
+	for index, item := range items {
+		memberIndex := 0
+		for testnet.FormatMemberName(memberIndex) != item.From.Member {
+			memberIndex++
+		}
+		if index%64 == 0 {
+			batches = append(batches, nil)
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], n.SignTransfers(memberIndex, n.slot.Load(), item)...)
+	}
+	return n.FinalizeBlock(batches...)
+}
+
 // NewTransfers returns count transfers of 1 minor unit whose IDs start with prefix.
 func NewTransfers(prefix string, count int) []types.Transfer {
 	transfers := make([]types.Transfer, count)

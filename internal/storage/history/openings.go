@@ -1,0 +1,68 @@
+package history
+
+import (
+	"fmt"
+
+	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/history/table"
+	"marlowe.example/marrow/types"
+)
+
+// The opening of a payment is the notice of its item. It has the ID, the memo and the details, which the state and the
+// later outcome lack.
+
+func getFirstPosition(payment *types.OpenPayment) Position {
+	return Position{payment.FirstHeight, payment.FirstIndex}
+}
+
+// ReadOpenings returns the opening of each of payments.
+func (x *Index) ReadOpenings(payments []*types.OpenPayment) ([]types.Entry, error) {
+	openings, reader := make([]types.Entry, len(payments)), blockReader{index: x, keepsFileOpen: true}
+	defer reader.releaseBuffers()
+	prunedHeight := x.source.PrunedHeight()
+	for _, index := range sortIndexes(len(payments), func(index int) Position { return getFirstPosition(payments[index]) }) {
+		var isKept bool
+		var err error
+		if payment := payments[index]; payment.FirstHeight <= prunedHeight {
+			openings[index], isKept = memberEntries{x}.findOpening(payment)
+		}
+		if !isKept {
+			openings[index], err = reader.readOpening(payments[index])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return openings, nil
+}
+
+// readOpening fetches a block that only the archive nodes have as a whole, because a leaf proves no details.
+func (r *blockReader) readOpening(payment *types.OpenPayment) (types.Entry, error) {
+	item, err := r.readItemWithoutOutcome(getFirstPosition(payment))
+	if err != nil {
+		return types.Entry{}, err
+	}
+	if !payment.HasItem(&item.RawItem) {
+		err := fmt.Errorf("item %d is not that of the open payment %x", payment.FirstIndex, payment.Digest)
+		return types.Entry{}, r.index.explainFailure(payment.FirstHeight, err)
+	}
+	item.Outcome = payment.Kind.GetOpenOutcome()
+	opening, _ := r.layout.results.BuildItemEvent(payment.FirstHeight, &item)
+	return opening, nil
+}
+
+// findOpening returns false unless the own member is a side of payment, and its pruned block's entries are kept.
+func (m memberEntries) findOpening(payment *types.OpenPayment) (opening types.Entry, isFound bool) {
+	// The entry index is the item's index plus the block's penalties, so the scan nearly always ends at once.
+	query := scanQuery{direction: table.Forward, bound: getFirstPosition(payment), heights: interval.New(payment.FirstHeight, payment.FirstHeight)}
+	for _, member := range []string{payment.From.Member, payment.To.Member} {
+		query.Selection = Selection{Accounts: types.SelectMember(member), IncludesNotices: true}
+		if _, isRead := m.scanRun(query, func(entry *types.Entry) bool {
+			opening, isFound = *entry, entry.Outcome.IsOpen() && types.NewIDDigest(entry.From.Member, entry.ID) == payment.Digest
+			return !isFound
+		}); isRead {
+			return opening, isFound
+		}
+	}
+	return opening, false
+}
