@@ -21,6 +21,7 @@ import (
 	"marlowe.example/marrow/internal/cli/proofcmd"
 	"marlowe.example/marrow/internal/cli/querycmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -186,6 +187,6 @@ func TestAmbiguousTimesAreRefused(t *testing.T) {
 	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-10-31T01:30 --time-zone Europe/London", "occurs 2 times")
 	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-03-28T01:30 --time-zone Europe/London", "occurs 0 times")
 	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-03-28T17:00", "a time with its zone")
-	instant := testnet.Must(app.ParseTime("2027-03-28 17:00", testnet.Must(time.LoadLocation("Europe/London"))))
+	instant := testnet.Must(statement.ParseTime("2027-03-28 17:00", testnet.Must(time.LoadLocation("Europe/London"))))
 	apitest.AssertEqual(t, "cut-off time", app.FormatTime(instant), "2027-03-28T16:00:00.000Z")
 }

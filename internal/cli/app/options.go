@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
 )
 
@@ -128,8 +129,8 @@ func AddChoiceFlag(command *cobra.Command, value *string, name, usage string, ch
 // AddTimeFlag refuses a time of day without a zone, whose meaning would depend on the machine.
 func AddTimeFlag(command *cobra.Command, instant *time.Time, name, usage string) {
 	command.Flags().Func(name, usage+": an RFC 3339 `TIME`, or a date for 00:00 UTC", func(text string) (err error) {
-		if *instant, err = ParseTime(text, nil); err == nil && instant.IsZero() {
-			return errZeroTime
+		if *instant, err = statement.ParseTime(text, nil); err == nil && instant.IsZero() {
+			return statement.ErrZeroTime
 		}
 		return err
 	})

@@ -52,7 +52,7 @@ func (s *referenceSearch) findID(ctx context.Context, a *app.App, c *app.Connect
 	if err != nil {
 		return "", err
 	}
-	defer reader.printFailures(&a.Printer)
+	defer printDetailsFailures(&a.Printer, reader)
 	var id string
 	var matchCount int
 	var lines strings.Builder
@@ -62,7 +62,7 @@ func (s *referenceSearch) findID(ctx context.Context, a *app.App, c *app.Connect
 			if entry.From.Member != s.query.Member {
 				return nil
 			}
-			decrypted, err := reader.readDetails(entry)
+			decrypted, err := reader.ReadDetails(entry)
 			if decrypted.HasReference(reference) {
 				if id, matchCount = entry.ID, matchCount+1; matchCount <= maxListedMatches {
 					lines.WriteString("\n" + id + ": " + entry.Amount + " at " + app.FormatBlock(entry.AtBlock))

@@ -8,30 +8,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
 )
-
-// statementQuery selects the entries of selector with from <= block time < to.
-type statementQuery struct {
-	selector types.AccountSelector
-	from, to time.Time
-	// hasDetails is set if the output shows the details of transfers.
-	hasDetails bool
-	// reportUnproven gets the name of each balance without a proof.
-	reportUnproven func(subject string)
-}
-
-// splitSelector returns the Account and Member fields of the client's queries.
-func splitSelector(selector types.AccountSelector) (account types.Account, member string) {
-	if selector.IsWildcard {
-		return account, selector.Member
-	}
-	return selector.Account(), ""
-}
 
 // parseEntrySelector notes that a member's name alone does not select all its entries.
 func parseEntrySelector(a *app.App, text string) (types.AccountSelector, error) {
@@ -49,11 +31,11 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 	var keyPaths []string
 	const summary = "Print the opening balance, entries and closing balance of an account, or of all in 'MEMBER/*'"
 	command := a.NewCommand("statement ACCOUNT", summary, func(ctx context.Context, arguments []string) (err error) {
-		query := statementQuery{reportUnproven: a.PrintUnprovenNote}
-		if query.selector, err = parseEntrySelector(a, arguments[0]); err != nil {
+		query := statement.Query{ReportUnproven: a.PrintUnprovenNote}
+		if query.Selector, err = parseEntrySelector(a, arguments[0]); err != nil {
 			return err
 		}
-		if query.from, query.to, err = times.ResolveRange(a.TimeZone); err != nil {
+		if query.From, query.To, err = times.ResolveRange(a.TimeZone); err != nil {
 			return err
 		}
 		if isCSV {
@@ -66,29 +48,33 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		format, err := selectStatementFormat(a, formatName, query.selector)
+		format, err := selectStatementFormat(a, formatName, query.Selector)
 		if err != nil {
 			return err
 		}
-		_, isJSON := format.(*jsonStatement)
-		query.hasDetails = isJSON || len(keys) > 0
+		_, isJSON := format.(*statement.JSON)
+		query.HasDetails = isJSON || len(keys) > 0
 		return a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error {
 			if err := a.SelectReadTrust(ctx, c); err != nil {
 				return err
 			}
+			query.Client, query.PauseTimeout = c.Client, func() func() {
+				c.Timer.Stop()
+				return c.ResetTimeout
+			}
 			if formatName == formatCamt053 {
 				options := iso20022.StatementOptions{Currency: currency, TimeZone: cmp.Or(a.TimeZone, time.UTC)}
-				reader, err := newDetailsReader(ctx, c, query.selector.Member, keys)
+				reader, err := newDetailsReader(ctx, c, query.Selector.Member, keys)
 				if err != nil {
 					return err
 				}
-				defer reader.printFailures(&a.Printer)
+				defer printDetailsFailures(&a.Printer, reader)
 				return app.WriteBuffered(a, func(output io.Writer) error {
 					return writeCamtStatement(ctx, c, query, options, reader, output)
 				})
 			}
 			c.PrintsDisputed = true
-			return app.WriteBuffered(a, func(output io.Writer) error { return streamStatement(ctx, c, query, format, output) })
+			return app.WriteBuffered(a, func(output io.Writer) error { return query.WriteStatement(ctx, format, output) })
 		})
 	})
 	times.AddFlags(command)
@@ -101,38 +87,14 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 	return command
 }
 
-func selectStatementFormat(a *app.App, name string, selector types.AccountSelector) (statementFormat, error) {
+func selectStatementFormat(a *app.App, name string, selector types.AccountSelector) (statement.Format, error) {
 	switch {
 	case name == "json" || (name == "" && a.IsJSON):
-		return new(jsonStatement), nil
+		return new(statement.JSON), nil
 	case a.IsJSON:
 		return nil, app.NewUsageError("--json contradicts the format %s", name)
 	case name == "csv":
 		return csvStatement{isTerminal: a.IsTerminal, timeZone: a.TimeZone}, nil
 	}
 	return tableStatement{selector, a.TimeZone}, nil
-}
-
-// streamStatement writes no closing balance unless the stream has ended and the statement passes verification.
-func streamStatement(ctx context.Context, c *app.Connection, query statementQuery, format statementFormat, output io.Writer) error {
-	request := client.StatementQuery{From: query.from, To: query.to, ProvesAbsentDetails: query.hasDetails}
-	request.Account, request.Member = splitSelector(query.selector)
-	closing, err := c.ReadStatement(ctx, request, func(opening *client.StatementOpening) error {
-		if !opening.IsProven {
-			query.reportUnproven("The opening balance")
-		}
-		return format.writeOpening(output, opening)
-	}, func(entry *client.Entry) error {
-		// A slow reader of the output, such as a pager, is not a timeout.
-		c.Timer.Stop()
-		defer c.ResetTimeout()
-		return format.writeEntry(output, entry)
-	})
-	if err != nil {
-		return err
-	}
-	if !closing.IsProven {
-		query.reportUnproven("The closing balance")
-	}
-	return format.writeClosing(output, closing)
 }

@@ -2,7 +2,6 @@ package querycmd
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -14,13 +13,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// statementFormat writes a statement part by part, and keeps no entry.
-type statementFormat interface {
-	writeOpening(io.Writer, *client.StatementOpening) error
-	writeEntry(io.Writer, *client.Entry) error
-	writeClosing(io.Writer, *client.StatementClosing) error
-}
-
 // entryLayout has fixed widths, because aligning to the content would need all entries in memory.
 const entryLayout = "%-*s  %-14s  %-8s  %s  %16s  %16s  %-26s  %s"
 
@@ -30,7 +22,7 @@ type tableStatement struct {
 	timeZone *time.Location
 }
 
-func (t tableStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+func (t tableStatement) WriteOpening(output io.Writer, opening *client.StatementOpening) error {
 	balance := opening.OpeningBalance
 	if opening.IsDisputed {
 		balance += " (" + app.DisputedLabel + ")"
@@ -61,7 +53,7 @@ func (t tableStatement) writeHeader(output io.Writer, balanceTitle string) error
 	return app.WriteTextLine(output, entryLayout, t.getTimeWidth(), "TIME", "CURSOR", "KIND", accounts, "AMOUNT", balanceTitle, "ID", "MEMO")
 }
 
-func (t tableStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+func (t tableStatement) WriteEntry(output io.Writer, entry *client.Entry) error {
 	own, counterparty, sign, kind := entry.To, entry.From, "+", string(entry.Kind)
 	if t.selector.Matches(entry.From) {
 		own, counterparty, sign = entry.From, entry.To, "-"
@@ -76,7 +68,7 @@ func (t tableStatement) writeEntry(output io.Writer, entry *client.Entry) error 
 		t.formatAccounts(own, counterparty), sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)
 }
 
-func (t tableStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+func (t tableStatement) WriteClosing(output io.Writer, closing *client.StatementClosing) error {
 	completeness := "complete"
 	if closing.IsDisputed {
 		completeness = app.DisputedLabel
@@ -91,12 +83,12 @@ type csvStatement struct {
 	timeZone   *time.Location
 }
 
-func (csvStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
+func (csvStatement) WriteOpening(output io.Writer, opening *client.StatementOpening) error {
 	_, err := output.Write(statementcsv.AppendOpening(nil, opening))
 	return err
 }
 
-func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
+func (s csvStatement) WriteEntry(output io.Writer, entry *client.Entry) error {
 	if s.isTerminal {
 		entry.ID, entry.Memo = safetext.EscapeTerminal(entry.ID), safetext.EscapeTerminal(entry.Memo)
 	}
@@ -105,41 +97,7 @@ func (s csvStatement) writeEntry(output io.Writer, entry *client.Entry) error {
 	return err
 }
 
-func (csvStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
+func (csvStatement) WriteClosing(output io.Writer, closing *client.StatementClosing) error {
 	_, err := output.Write(statementcsv.AppendClosing(nil, closing))
-	return err
-}
-
-// jsonStatement is one object: the opening's fields, entries, and the closing's fields.
-type jsonStatement struct{ separator string }
-
-func (*jsonStatement) writeOpening(output io.Writer, opening *client.StatementOpening) error {
-	fields := struct {
-		*client.StatementOpening
-		IsOpeningProven bool `json:"opening_proven"`
-	}{opening, opening.IsProven}
-	return writeJSONFields(output, "{", fields, `,"entries":[`)
-}
-
-func (s *jsonStatement) writeEntry(output io.Writer, entry *client.Entry) error {
-	prefix := s.separator + "\n{"
-	s.separator = ","
-	return writeJSONFields(output, prefix, entry, "}")
-}
-
-func (*jsonStatement) writeClosing(output io.Writer, closing *client.StatementClosing) error {
-	fields := struct {
-		*client.StatementClosing
-		IsClosingProven bool `json:"closing_proven"`
-	}{closing, closing.IsProven}
-	return writeJSONFields(output, "\n],", fields, "}\n")
-}
-
-// writeJSONFields writes object with prefix and suffix in place of its braces.
-func writeJSONFields(output io.Writer, prefix string, object any, suffix string) error {
-	encoded, err := json.Marshal(object)
-	if err == nil {
-		_, err = fmt.Fprintf(output, "%s%s%s", prefix, encoded[1:len(encoded)-1], suffix)
-	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/keycmd"
+	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
 )
 
@@ -43,7 +44,7 @@ func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector t
 		return err
 	}
 	query := client.EntryQuery{Cursor: cmp.Or(cursor, client.CursorLatest), Limit: 1, ProvesAbsentDetails: a.IsJSON || len(keys) > 0}
-	query.Account, query.Member = splitSelector(selector)
+	query.Account, query.Member = statement.SplitSelector(selector)
 	c.PrintsDisputed = true
 	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.
 	if _, err := c.ListEntries(ctx, query); err != nil {
@@ -56,7 +57,7 @@ func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector t
 	printEntry := func(entry *client.Entry) error { return json.NewEncoder(a).Encode(entry) }
 	if !a.IsJSON {
 		table := tableStatement{selector, a.TimeZone}
-		printEntry = func(entry *client.Entry) error { return table.writeEntry(a, entry) }
+		printEntry = func(entry *client.Entry) error { return table.WriteEntry(a, entry) }
 		if err := table.writeHeader(a, ""); err != nil {
 			return err
 		}

@@ -9,14 +9,8 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/cli/app"
-	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/payment/statement"
 )
-
-// decryptedEntry is a line of "watch --json --key".
-type decryptedEntry struct {
-	*client.Entry
-	DecryptedDetails iso20022.Details `json:"decrypted_details,omitempty"`
-}
 
 // addDetailsPrinter returns printEntry, extended by the details that keys decrypt.
 func addDetailsPrinter(
@@ -27,12 +21,12 @@ func addDetailsPrinter(
 		return nil, err
 	}
 	return func(entry *client.Entry) error {
-		decrypted, err := reader.readDetails(entry)
+		decrypted, err := reader.ReadDetails(entry)
 		if err != nil {
 			return err
 		}
 		if a.IsJSON {
-			return json.NewEncoder(a).Encode(decryptedEntry{entry, decrypted})
+			return json.NewEncoder(a).Encode(statement.Entry{Entry: entry, DecryptedDetails: decrypted})
 		}
 		if err := printEntry(entry); err != nil {
 			return err

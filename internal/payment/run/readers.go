@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/base/crypto/ed25519"
@@ -45,21 +46,44 @@ func (r Readers) checkPayeeCanRead(transfer *types.Transfer) error {
 
 // EncryptDetails sets the details of the transfers at indexes of file, which is a message.
 func (r Readers) EncryptDetails(file *payment.File, indexes []int) error {
-	encryptersByPayee := map[string]*details.Encrypter{}
+	return (&Encrypters{Readers: r}).EncryptDetails(file, indexes)
+}
+
+// Encrypters keeps one content key per payee of one payer. It is safe for concurrent use.
+type Encrypters struct {
+	Readers Readers
+	// byPayee maps a member's name to its *details.Encrypter.
+	byPayee sync.Map
+}
+
+// EncryptDetails sets the details of those transfers at indexes of file that have a plaintext.
+func (e *Encrypters) EncryptDetails(file *payment.File, indexes []int) error {
 	for _, index := range indexes {
-		transfer := &file.Transfers[index]
-		if encryptersByPayee[transfer.To.Member] == nil {
-			readers, err := r.listReaders(transfer)
-			if err = cmp.Or(err, r.checkPayeeCanRead(transfer)); err != nil {
-				return err
-			}
-			if encryptersByPayee[transfer.To.Member], err = details.NewEncrypter(readers); err != nil {
-				return err
-			}
+		if file.Details == nil || file.Details[index] == nil {
+			continue
 		}
-		encryptersByPayee[transfer.To.Member].EncryptDetails(transfer, file.Details[index])
+		encrypter, err := e.getEncrypter(&file.Transfers[index])
+		if err != nil {
+			return err
+		}
+		encrypter.EncryptDetails(&file.Transfers[index], file.Details[index])
 	}
 	return nil
+}
+
+func (e *Encrypters) getEncrypter(transfer *types.Transfer) (*details.Encrypter, error) {
+	if cached, isCached := e.byPayee.Load(transfer.To.Member); isCached {
+		return cached.(*details.Encrypter), nil
+	}
+	readers, err := e.Readers.listReaders(transfer)
+	if err = cmp.Or(err, e.Readers.checkPayeeCanRead(transfer)); err != nil {
+		return nil, err
+	}
+	encrypter, err := details.NewEncrypter(readers)
+	if err == nil {
+		e.byPayee.Store(transfer.To.Member, encrypter)
+	}
+	return encrypter, err
 }
 
 // CheckTransaction fails if details that were encrypted offline omit one of r, or include another reader.

@@ -24,6 +24,8 @@ type Config struct {
 	ConfirmedIDs map[string]bool
 	// KeepsReceipts sets Result.Receipt.
 	KeepsReceipts bool
+	// AcceptsPruned makes a pruned ID the result of its own transfer, as in a message, and not an error.
+	AcceptsPruned bool
 	// OnLookup, unless nil, is called concurrently after each answer of a node, with counts of transfers.
 	OnLookup func(finishedCount, totalCount int)
 }
@@ -82,7 +84,7 @@ func (r *Run) ListRemaining() []types.Transfer {
 // only if each of its IDs is new or is proven to be that of its row.
 func (r *Run) checkIDs(ctx context.Context, indexes []int) error {
 	listIDs := func(index int) []string { return []string{r.Transfers[index].ID} }
-	return r.lookUpRows(ctx, indexes, listIDs, r.Message != nil, func(index int, lookups []client.Lookup) error {
+	return r.lookUpRows(ctx, indexes, listIDs, r.AcceptsPruned || r.Message != nil, func(index int, lookups []client.Lookup) error {
 		if receipt := lookups[0].Receipt; receipt != nil {
 			r.Results[index] = r.compareReceipt(index, receipt)
 		} else if isPruned(&lookups[0]) {
@@ -211,6 +213,9 @@ func (r *Run) SendRemaining(ctx context.Context, key crypto.Signer, onProgress f
 		index, outcome := r.RemainingIndexes[position], &outcomes[position]
 		if r.Results[index] = newOutcomeResult(outcome); outcome.Error != nil || outcome.IsDuplicatePayment() {
 			contestedIndexes = append(contestedIndexes, index)
+		}
+		if r.KeepsReceipts {
+			r.Results[index].Receipt = outcome.Receipt()
 		}
 	}
 	if err != nil {
