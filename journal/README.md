@@ -46,6 +46,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Ingress: cost per transfer, and more cores](ingress-cost.md)
 - [Statuses that stay true](ingress-statuses.md)
 - [One proof for the entries of many blocks](item-proofs.md)
+- [ISO 20022 for a gateway](iso-20022-for-a-gateway.md)
 - [Keepers attest old IDs](keepers.md)
 - [The cost of the lab's load](lab-load-cost.md)
 - [Load that can be split and still checked](lab-load.md)

@@ -32,7 +32,7 @@ func NewPayCommand(a *app.App) *cobra.Command {
 	command.Long = command.Short + `.
 
 The file is CSV or an .xlsx workbook with the columns id, to and amount, and optionally from,
-memo and currency; or it is a pain.001.001.03, pain.001.001.09 or pacs.008.001.08 message.
+memo and currency; or it is a pain.001 or pacs.008 message.
 Nothing is sent unless every row is valid. A payment of a message that repeats another gets
 its own status, and the others are paid.`
 	submit.AddKeyFlag(command, &flags.keyPath)
