@@ -77,6 +77,7 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 		value any
 	}{
 		{"genesis_hash", [32]byte(chain.GenesisHash)},
+		{"genesis_with_readers_hash", [32]byte(hashWithReaders(*chain.Genesis))},
 		{"era_0_set_hash", [32]byte(genesisHeader.NextSetHash)},
 		{"keys_hash", [32]byte(genesisHeader.KeysHash)},
 		{"block_0_header", codec.Encode(&genesisHeader)},
@@ -126,4 +127,11 @@ func TestDocumentedVectorsAreCurrent(t *testing.T) {
 	} else if !bytes.Equal(documented, expected) {
 		t.Fatalf("the vectors in %s differ from the code; after an intended change, run: go test ./types -run Vectors -update-vectors", path)
 	}
+}
+
+// hashWithReaders gives member-0 the cooperative's key as its decryption key, and as the only holder of its owner key.
+func hashWithReaders(genesis types.Genesis) types.Hash {
+	genesis.SetDecryptionKey("member-0", genesis.CooperativeKey)
+	genesis.SetOwnerHolders("member-0", []types.PublicKey{genesis.CooperativeKey})
+	return genesis.Hash()
 }

@@ -22,6 +22,8 @@ const invoice = { id: 'invoice-1', from: 'member-0', to: 'member-1/3', amount: '
 
 test('genesis has the published hash and valid proofs of possession', () => {
   assert.equal(network.genesisHash, vectors.genesis_hash);
+  const readers = { decryption_keys: { 'member-0': genesis.cooperative_key }, owner_holders: { 'member-0': [genesis.cooperative_key] } };
+  assert.equal(createNetwork({ ...genesis, ...readers }).genesisHash, vectors.genesis_with_readers_hash);
   verifyPossession(network);
   const validators = [{ ...genesis.validators[0], key: genesis.validators[1].key }];
   assert.throws(() => verifyPossession(createNetwork({ ...genesis, validators })), /invalid proof_of_possession/);

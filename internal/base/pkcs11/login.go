@@ -9,6 +9,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const (
@@ -105,9 +108,9 @@ func readPINFile(source string) (string, error) {
 		return "", fmt.Errorf("open the file of pin-source: %w", errors.Unwrap(err))
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, 2*maxPINBytes))
+	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 2*maxPINBytes))
 	if err != nil {
 		return "", fmt.Errorf("read the file of pin-source: %w", errors.Unwrap(err))
 	}
-	return strings.TrimRight(strings.TrimPrefix(string(data), "\ufeff"), "\r\n"), nil
+	return strings.TrimRight(string(data), "\r\n"), nil
 }
