@@ -124,6 +124,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [A node pruned onto a store that ignores `Range`](archive-ignored-range.md)
 - [A few nodes keep the history, and the ledger says which](archive-nodes.md)
 - [Archive requests went to `HTTP_PROXY`](archive-proxy-variables.md)
+- [Payments waited while two sites reached each other only through a third](attestations-through-relays.md)
 - [`audit` passed a store that had lost its blocks](audit-of-a-truncated-store.md)
 - [An interrupted backfill ended the search for earlier payments](backfill-ended-the-search.md)
 - [A node never repaired bodies that its peers had only in their archives](backfill-ignored-archives.md)

@@ -31,6 +31,9 @@ The earlier fix made every start wait for a quorum's heights. Its test had 7 val
 | `TestRestoredQuorumFollowsOnePeerThroughLaterEras` | Height 10 of 44 | Passes | Passes |
 | `TestValidatorsThatReturnTogetherAreNotActiveBeforeTheyHaveCaughtUp`, in which no block arrives for two slots | Height 2 of 23 | Fails | Passes |
 
+With real processes, 96 validators had a degree of 10 and two hubs, on six crowded cores. 28% of the stake returned together after four eras. In three alternating runs with three seeds,
+the old build had a node that was `active` at height 13 of 31 once, and the new one never.
+
 Random runs without restores, pairs or Byzantine keys now check the height of each process that becomes `active`.
 
 ## Not chosen

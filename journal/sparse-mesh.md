@@ -91,7 +91,7 @@ In the simulator, on three sites with 80 ms and 0.5% loss; one run each. The sim
 | The most that one validator sends in trees, over the mean | 1.25 | 1.45 |
 
 The second case has the link's share of 100,000/s on 250 Mbit/s. That rate itself was not run. The fourth row misses its limit of 4 s in both designs, although every block is on time.
-The probable cause is that attestations are never relayed.
+The cause was that [attestations were never relayed](attestations-through-relays.md).
 
 ## What failed
 

@@ -182,6 +182,9 @@ func (k *Keeper) listInstances(node types.NodeID) []wire.Peer {
 	if peer, isConnected := k.Peers.FindPreferred(node); isConnected {
 		return []wire.Peer{peer}
 	}
+	if peer, isReachable := k.Peers.FindReachable(node); isReachable && k.Peers.HasWorkingPath(node) {
+		return []wire.Peer{peer}
+	}
 	return nil
 }
 

@@ -17,7 +17,7 @@ const (
 
 // sourceHistory is what earlier requests have shown. It only orders the keepers.
 type sourceHistory struct {
-	suspendedUntil map[types.NodeID]time.Duration
+	suspendedUntil, nextProbeAt map[types.NodeID]time.Duration
 	// usesPeersUntil is recentRequestSlots after the last request to a peer.
 	usesPeersUntil time.Duration
 	// recentUntil is recentRequestSlots after the last collection for each node's member.
@@ -25,11 +25,19 @@ type sourceHistory struct {
 }
 
 func newSourceHistory() sourceHistory {
-	return sourceHistory{suspendedUntil: map[types.NodeID]time.Duration{}, recentUntil: map[types.NodeID]time.Duration{}}
+	return sourceHistory{
+		suspendedUntil: map[types.NodeID]time.Duration{}, nextProbeAt: map[types.NodeID]time.Duration{},
+		recentUntil: map[types.NodeID]time.Duration{},
+	}
 }
 
+// suspendSource also probes node, which finds relays if only the direct path has failed.
 func (k *Keeper) suspendSource(node types.NodeID) {
-	k.suspendedUntil[node] = k.ctx.Elapsed() + suspensionSlots*k.ctx.Slot
+	now := k.ctx.Elapsed()
+	if k.suspendedUntil[node] = now + suspensionSlots*k.ctx.Slot; now >= k.nextProbeAt[node] {
+		k.nextProbeAt[node] = now + k.ctx.Tuning().Peers.Relays.PathProbeInterval
+		k.Peers.Probe(node)
+	}
 }
 
 // requestMemberNodes connects to the nodes of a member that uses this node repeatedly. For a single
@@ -46,8 +54,7 @@ func (k *Keeper) requestMemberNodes(nodes []types.NodeID) {
 
 // isUsable reports whether node is expected to attest in time.
 func (k *Keeper) isUsable(node types.NodeID) bool {
-	_, isConnected := k.Peers.FindPreferred(node)
-	isReachable := k.Peers.IsSelf(node) || (isConnected && !k.Peers.IsSilent(node) && !k.ctx.IsBlocked(node))
+	isReachable := k.Peers.IsSelf(node) || (k.Peers.HasWorkingPath(node) && !k.ctx.IsBlocked(node))
 	return isReachable && k.ctx.Elapsed() >= k.suspendedUntil[node]
 }
 

@@ -103,6 +103,8 @@ type Context struct {
 	Logger *slog.Logger
 	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
 	IgnoresKind func(wire.Kind) bool
+	// SendOnAnyPath, unless nil, is like Send, but uses relays if the direct path is down.
+	SendOnAnyPath func(peer wire.Peer, kind wire.Kind, payload []byte)
 	// IDs is the history index. The driver sets it before the first event.
 	IDs IDIndex
 	// ReadSuspendedDuration, unless nil, returns the time since the start that Elapsed omits.

@@ -66,6 +66,14 @@ type pendingRequest struct {
 	done func(body []byte, err error)
 }
 
+// selectSender returns the function that sends requests of kind, and their responses.
+func (c *Context) selectSender(kind wire.Kind) func(wire.Peer, wire.Kind, []byte) {
+	if kind.IsRelayedRequest() && c.SendOnAnyPath != nil {
+		return c.SendOnAnyPath
+	}
+	return c.Send
+}
+
 // Serve registers the handler for requests of kind. The handler calls respond
 // at most once, on the loop.
 func Serve[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(peer wire.Peer, request *T, respond func(codec.Value))) {
@@ -75,7 +83,7 @@ func Serve[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(p
 		if err := codec.Decode(payload, &id, P(request)); err != nil {
 			return err
 		}
-		handler(peer, request, func(body codec.Value) { c.Send(peer, kind+1, codec.Encode(&id, body)) })
+		handler(peer, request, func(body codec.Value) { c.selectSender(kind)(peer, kind+1, codec.Encode(&id, body)) })
 		return nil
 	})
 }
@@ -98,7 +106,7 @@ func Call[T any, P codec.Pointer[T]](c *Context, peer wire.Peer, kind wire.Kind,
 		}
 		done(decoded, err)
 	}}
-	c.Send(peer, kind, codec.Encode(&id, request))
+	c.selectSender(kind)(peer, kind, codec.Encode(&id, request))
 	c.After(timeout, func() { c.finishRequest(peer, id, nil, ErrTimeout) })
 }
 

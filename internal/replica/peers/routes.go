@@ -67,6 +67,8 @@ func (r *router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bo
 // selectRelays draws the relays for one message to node.
 func (r *router) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 	found, carriesBulk := r.findRelays(node)
+	// A request is small, and its sender cannot wait until a silent connection closes.
+	carriesBulk = carriesBulk || (kind.IsRelayedRequest() && r.table.IsSilent(node))
 	if found == nil || (relay.IsBulk(kind) && !carriesBulk) {
 		return nil
 	}
@@ -150,6 +152,16 @@ func (r *router) getHealth(node types.NodeID) Health {
 func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
 	_, carriesBulk := t.router.findRelays(node)
 	return t.IsSilent(node) && !carriesBulk
+}
+
+// HasWorkingPath reports whether node has a connection that is not silent, or relays.
+func (t *Table) HasWorkingPath(node types.NodeID) bool {
+	if !t.isLost(node) {
+		return true
+	}
+	_, isReachable := t.FindReachable(node)
+	relays, _ := t.router.findRelays(node)
+	return isReachable && relays != nil
 }
 
 // prefersStandby reports whether the preferred connected instance of node is a standby, so that no connected one votes.

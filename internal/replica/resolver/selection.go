@@ -9,7 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/wire"
 )
 
-// source is a connected peer.
+// source is a connected peer, or for a relayed request any listed one.
 type source struct {
 	peer     wire.Peer
 	delivery *peers.Delivery
@@ -52,6 +52,9 @@ func (t *Task) selectSource() (best *source) {
 		index := r.ctx.Random().IntN(count)
 		candidate := source{peer: candidates[index], delivery: r.peers.FindDelivery(candidates[index])}
 		candidates[index] = candidates[count-1]
+		if candidate.delivery == nil && t.kind.IsRelayedRequest() {
+			candidate.delivery = new(peers.Delivery) // Only a connection has a record.
+		}
 		last := t.attempts[candidate.peer.Node]
 		isTooSoon := last != nil && (now < last.repeatAt || t.onFailure != nil)
 		if candidate.delivery == nil || isTooSoon || (r.ctx.IsBlocked(candidate.peer.Node) && !t.asksBlocked) {

@@ -183,6 +183,10 @@ func (k Kind) IsRelayable() bool {
 	return k.IsValid() && k != KindDuplicate && k.MaxBytes() <= maxSegmentBytes
 }
 
+// IsRelayedRequest reports whether requests of the kind and their responses use relays. Any other data
+// has sources that a direct connection reaches, but only certain nodes can attest a payment.
+func (k Kind) IsRelayedRequest() bool { return k == KindAttestationRequest }
+
 // IsRelayableUnder is IsRelayable for every release that can follow a chain with rules. An envelope
 // with any other kind would make such a release close its connection to the relay.
 func (k Kind) IsRelayableUnder(rules *types.Rules) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -145,4 +146,25 @@ func TestQuorumOfAnUnknownEraFinalizes(t *testing.T) {
 		s.withdrawDeposit(0)
 		s.requireFinalityWithin(finalityDeadline)
 	})
+}
+
+// The treasury has no node, and the ingress node is connected to only two of the five archive nodes.
+func TestPaymentIsAttestedThroughRelays(t *testing.T) {
+	for name, cut := range map[string]func(s *Script, first, second []*Host){
+		"silent": func(s *Script, first, second []*Host) { s.Cut(first, second) },
+		"reset":  (*Script).resetLink,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: keeperStakes})
+			ingress := s.Hosts[len(s.Hosts)-1]
+			cut(s, []*Host{ingress}, s.Hosts[:3])
+			// The first payment waits for the search.
+			first := s.signTreasuryPayment("first")
+			ingress.submitRequest(first)
+			s.WaitWithin(finalityTarget, "outcome", func() bool { return s.history.usedIDs[first.id] })
+			for index := range 12 {
+				s.settlePayments(ingress, s.signTreasuryPayment(fmt.Sprint("later-", index)))
+			}
+		})
+	}
 }
