@@ -100,8 +100,11 @@ func TestFalseEventIsRefused(t *testing.T) {
 		_, err := c.ListEvents(t.Context(), client.EventQuery{Member: payee, ProvesAbsentDetails: true})
 		checkInvalidResponse(t, name, err)
 	}
+	_, err := network.newClient(routingTransport{"/v1/events": editJSON(func(l *client.EntryList) { l.Entries[1].Details = "other" })}).
+		ListEvents(t.Context(), client.EventQuery{Member: payee, Cursor: "1"})
+	checkInvalidResponse(t, "details of an outcome without its notice", err)
 	notices := testnet.Must(network.node.Client.ListEvents(t.Context(), client.EventQuery{}))
-	_, err := network.newClient(routingTransport{"/v1/entries": editJSON(func(l *client.EntryList) { *l = *notices })}).ListEntries(t.Context(), client.EntryQuery{})
+	_, err = network.newClient(routingTransport{"/v1/entries": editJSON(func(l *client.EntryList) { *l = *notices })}).ListEntries(t.Context(), client.EntryQuery{})
 	checkInvalidResponse(t, "notices among entries", err)
 }
 

@@ -210,8 +210,8 @@ func TestFalseOrStaleListOfOpenPaymentsIsRefused(t *testing.T) {
 		"deadline":       {true, func(l *list) { l.Payments[0].Deadline++ }},
 		"repeated hold":  {true, func(l *list) { l.Payments[1] = l.Payments[0] }},
 		"order":          {true, func(l *list) { slices.Reverse(l.Payments) }},
-		"queued payment": {true, func(l *list) { l.Payments[0] = events[5] }},
-		"settled hold":   {true, func(l *list) { l.Payments[0] = events[8] }},
+		"queued payment": {true, func(l *list) { l.Payments = events[5:6] }},
+		"settled hold":   {true, func(l *list) { l.Payments = events[8:9] }},
 	} {
 		query := client.OpenPaymentQuery{Member: payer, Kind: types.ItemHold}
 		if query.IsIncoming = test.isIncoming; query.IsIncoming {
@@ -275,6 +275,22 @@ func TestStatementReconcilesAcrossAGridlockCycle(t *testing.T) {
 	}
 	entries := testnet.Must(node.Client.ListEntries(t.Context(), client.EntryQuery{Member: payer})).Entries
 	apitest.AssertEqual(t, "entry count", len(entries), 6)
+}
+
+func TestStatementRefusesARepeatInAGroup(t *testing.T) {
+	network, node := startNetwork(t)
+	finalizeCycle(network)
+	// The events are the opening, a transfer, two credits, and then the first debit.
+	for name, edit := range map[string]func([]string) []string{
+		"debit": func(events []string) []string { return slices.Insert(events, 4, events[4]) },
+		"ungrouped debit": func(events []string) []string {
+			return slices.Insert(events, 2, strings.Replace(events[4], `,"grouped":true`, "", 1))
+		},
+	} {
+		transport := routingTransport{"/v1/accounts/member-0/0/statement": editEvents(edit)}
+		_, _, err := readStatementIDs(t, network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport}))
+		apitest.AssertEqual(t, name+": refusal of the order", strings.Contains(fmt.Sprint(err), "repeated"), true)
+	}
 }
 
 // editEvents returns a transport that changes the list of events of a stream that ends.
