@@ -42,15 +42,20 @@ func (t *DetailsTree) ComputeRoot(itemCount int) Hash {
 	return t.tree.Root()
 }
 
-// BuildDetailsProof returns the multiproof of the leaves at itemIndexes, which it overwrites.
-// b must be a valid block whose DetailsRoot is not zero.
-func (b *Block) BuildDetailsProof(itemIndexes []uint32) []byte {
-	var details DetailsTree
+// BuildDetailsTree returns the complete tree of a valid block whose DetailsRoot is not zero.
+func (b *Block) BuildDetailsTree() *DetailsTree {
+	details := new(DetailsTree)
 	for item := range b.Items() {
 		details.AddItem(item.Index, &item.RawItem, item.Outcome)
 	}
-	details.padLeaves(len(b.Results.Outcomes))
-	return multiproof.Build(itemIndexes, uint32(len(b.Results.Outcomes)), details.tree.Node)
+	details.ComputeRoot(len(b.Results.Outcomes))
+	return details
+}
+
+// BuildProof returns the multiproof of the leaves at itemIndexes, which it overwrites. On a complete
+// tree, it is safe for concurrent use.
+func (t *DetailsTree) BuildProof(itemIndexes []uint32) []byte {
+	return multiproof.Build(itemIndexes, uint32(t.tree.Len()), t.tree.Node)
 }
 
 // appendRootPosting returns deposits as version 4 encodes them. A last posting that refers to no item and has no

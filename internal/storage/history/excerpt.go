@@ -1,6 +1,13 @@
 package history
 
-import "marlowe.example/marrow/types"
+import (
+	"sync"
+
+	"marlowe.example/marrow/types"
+)
+
+// maxCachedDetailsTrees covers the latest block, and the first blocks of the holds that it ends.
+const maxCachedDetailsTrees = 4
 
 // ReadExcerpt returns the results of the block at height, and the proof of the details of the items at the ascending entryIndexes.
 // That is their batches if the block has no DetailsTree or is archived. It adds no batch once those have maxBatchBytes.
@@ -41,18 +48,49 @@ func (r *blockReader) addDetailsProof(excerpt *types.BlockExcerpt, entryIndexes 
 			itemIndexes = append(itemIndexes, itemIndex)
 		}
 	}
-	switch {
-	case len(itemIndexes) == 0 || excerpt.Results.DetailsRoot == types.Hash{}:
-	case r.recent != nil:
-		excerpt.DetailsProof = r.recent.Block.BuildDetailsProof(itemIndexes)
-	default:
-		block, err := r.index.source.ReadBlock(r.layout.header.Height)
-		if err != nil {
-			return false
-		}
-		excerpt.DetailsProof = block.BuildDetailsProof(itemIndexes)
+	if len(itemIndexes) == 0 || excerpt.Results.DetailsRoot == (types.Hash{}) {
+		return true
 	}
-	return true
+	tree, err := r.index.readDetailsTree(r.layout.header.Height)
+	if err == nil {
+		excerpt.DetailsProof = tree.BuildProof(itemIndexes)
+	}
+	return err == nil
+}
+
+// readDetailsTree hashes the details of a stored block once for all members that ask for their proofs.
+func (x *Index) readDetailsTree(height uint64) (*types.DetailsTree, error) {
+	build := sync.OnceValues(func() (*types.DetailsTree, error) {
+		block, err := x.readStoredBlock(height)
+		if err != nil {
+			return nil, err
+		}
+		return block.BuildDetailsTree(), nil
+	})
+	if shared, exists, _ := x.detailsTrees.PeekOrAdd(height, build); exists {
+		build = shared
+	}
+	tree, err := build()
+	if err != nil {
+		x.detailsTrees.Remove(height)
+	}
+	return tree, err
+}
+
+// readStoredBlock returns the block at height from memory or from the store. It is read-only.
+func (x *Index) readStoredBlock(height uint64) (*types.Block, error) {
+	if recent := x.published.findRecent(height); recent != nil {
+		return recent.Block, nil
+	}
+	return x.source.ReadBlock(height)
+}
+
+// ReadBlock returns the finalized block at height, from wherever it is. It is read-only.
+func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
+	if recent := x.published.findRecent(height); recent != nil {
+		return recent.Block, nil
+	}
+	return x.blockFetcher.ReadBlock(height)
 }
 
 func (r *blockReader) readResults() (*types.Results, error) {

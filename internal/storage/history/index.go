@@ -43,6 +43,8 @@ type Index struct {
 	workers sync.WaitGroup
 	// archivingMutex serializes the archiving of groups.
 	archivingMutex sync.Mutex
+	// detailsTrees is keyed by height.
+	detailsTrees *lru.Cache[uint64, func() (*types.DetailsTree, error)]
 }
 
 // newIndex connects the components. The index has no manifest and no tasks yet.
@@ -61,6 +63,7 @@ func newIndex(env *environment) *Index {
 	x.partitionReader = &partitionReader{indexer: x.indexer, blocks: x.blockFetcher}
 	x.idListStore = &idListStore{ownArchive: x.ownArchive}
 	x.archivedPages, _ = lru.New[IDPageRequest, []byte](maxCachedPages) // Only a size below 1 fails.
+	x.detailsTrees, _ = lru.New[uint64, func() (*types.DetailsTree, error)](maxCachedDetailsTrees)
 	x.idImporter = &idImporter{indexer: x.indexer, lists: x.idListStore, remoteState: &x.remote}
 	return x
 }
