@@ -1,10 +1,10 @@
-// Command-line front end. Exit codes: 0 settled or valid evidence, 1 rejected or invalid, 2 usage, 3 unknown outcome.
+// Command-line front end. Exit codes: 0 paid or valid evidence, 1 not paid or invalid, 2 usage, 3 unknown outcome, 4 reserved or queued.
 import { readFileSync } from 'node:fs';
 import { sendTransfer, UnknownOutcomeError } from './src/api.js';
 import { parseDocument } from './src/encoding.js';
 import { verifyEvidence } from './src/evidence.js';
 import { createNetwork, verifyPossession } from './src/genesis.js';
-import { verifyReceipt } from './src/receipt.js';
+import { isPaid, verifyReceipt } from './src/receipt.js';
 import { parseAccount } from './src/transaction.js';
 
 const USAGE = `Usage:
@@ -24,8 +24,12 @@ function readSecretKey(path) {
   return match[1];
 }
 
-function requireSettled(receipt) {
-  if (receipt.status !== 'settled') throw new Error(`the transfer was rejected: ${receipt.reason}`);
+class OpenPaymentError extends Error {}
+
+function requirePaid(receipt) {
+  const { status, reason, kind } = receipt;
+  if (status === 'reserved' || status === 'queued') throw new OpenPaymentError(`the payment was ${status}, and may or may not settle`);
+  if (!isPaid(receipt)) throw new Error(`the ${kind ?? 'transfer'} was ${status}: ${reason ?? 'this receipt proves no payment'}`);
 }
 
 async function runTransfer(network, [keyPath, id, from, to, amount, memo]) {
@@ -36,7 +40,7 @@ async function runTransfer(network, [keyPath, id, from, to, amount, memo]) {
   const writeError = await new Promise((resolve) => {
     process.stdout.on('error', resolve).write(`${JSON.stringify(receipt, null, 2)}\n`, resolve);
   });
-  requireSettled(receipt);
+  requirePaid(receipt);
   // Exit code 1 would tell a script that no money has moved.
   if (writeError) throw new UnknownOutcomeError(writeError);
 }
@@ -49,7 +53,7 @@ function runVerify(network, [path]) {
   } else {
     verifyReceipt(network, document);
     console.log(`Valid receipt: ${document.amount} from ${document.from} to ${document.to} ${document.status} at height ${document.height}`);
-    requireSettled(document);
+    requirePaid(document);
   }
 }
 
@@ -74,5 +78,7 @@ try {
   await command.runCommand(createNetwork(readDocument(MARROW_GENESIS)), commandArguments);
 } catch (error) {
   console.error(`Error: ${error.message}`);
-  process.exitCode = error instanceof UnknownOutcomeError ? 3 : 1;
+  process.exitCode = 1;
+  if (error instanceof UnknownOutcomeError) process.exitCode = 3;
+  if (error instanceof OpenPaymentError) process.exitCode = 4;
 }

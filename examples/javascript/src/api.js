@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseDocument, requireCondition } from './encoding.js';
 import { verifyReceipt } from './receipt.js';
-import { encodeTransfer, signTransfers } from './transaction.js';
+import { isSameItem, signTransfers } from './transaction.js';
 
 const PROTOCOL_VERSION = 5;
 const EXPIRY_MS = 60_000;
@@ -103,27 +103,29 @@ async function fetchVerifiedReceipt(network, nodes, signTransaction, member, id)
   } catch (error) {
     if (error.code !== 'id_conflict') throw error;
   }
-  const receipt = await retryRequest(nodes, async (node) => {
+  const { receipt, secondary_receipt: idReceipt = receipt } = await retryRequest(nodes, async (node) => {
     const response = await callNode(node, `/v1/members/${member}/outcome?id=${encodeURIComponent(id)}`);
     if (!response.receipt) throw new Error(`${node.url} has no receipt yet`);
-    return response.receipt;
+    return response;
   });
   verifyReceipt(network, receipt);
-  requireCondition(receipt.member === member && (receipt.secondary_id ?? receipt.id) === id, 'the receipt is for another ID');
+  if (idReceipt !== receipt) verifyReceipt(network, idReceipt, receipt);
+  requireCondition(idReceipt.member === member && (idReceipt.secondary_id ?? idReceipt.id) === id, 'the receipt is for another ID');
   return receipt;
 }
 
 /**
- * Signs and submits `transfer`, and returns its verified receipt, whose status is "settled" or "rejected".
+ * Signs and submits `transfer`, and returns its latest verified receipt. That of a plain transfer is "settled" or "rejected".
  * A node's failure, refusal or expiry has no proof, and gives an UnknownOutcomeError: call this again with the same ID,
  * which pays at most once. Any other error means invalid input, or an ID with other content.
  */
 export async function sendTransfer(network, nodes, signer, transfer) {
-  const expectedItem = encodeTransfer(network, signer.member, transfer);
+  // Invalid input must fail before anything is sent.
+  signTransfers(network, signer, Date.now(), [transfer]);
   const checkedNodes = nodes.map((node) => ({ ...node, genesisHash: network.genesisHash }));
   const signTransaction = (version) => signTransfers(network, signer, Date.now() + EXPIRY_MS, [transfer], version);
   const receipt = await fetchVerifiedReceipt(network, checkedNodes, signTransaction, signer.member, transfer.id).catch(throwUnknownOutcome);
-  if (!encodeTransfer(network, signer.member, receipt).equals(expectedItem)) {
+  if (!isSameItem(network, signer.member, receipt, transfer)) {
     throw new ProblemError({ code: 'id_conflict', status: 409, detail: 'the ID has a receipt for another transfer' });
   }
   return receipt;

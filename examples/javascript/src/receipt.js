@@ -1,25 +1,56 @@
-// Receipts of transfers.
-import { computeSha256, encodeBytes32, encodeText8, encodeU8, requireCondition, requireKnownKeys } from './encoding.js';
+// Receipts of transfers, holds, queued payments, resolutions and messages.
+import {
+  computeSha256, encodeBytes32, encodeText8, encodeU32, encodeU64, encodeU8, requireCondition, requireKnownKeys,
+} from './encoding.js';
 import { parseTime } from './genesis.js';
 import { verifyFinality } from './steps.js';
-import { encodeId, encodeTransfer, KIND_SECONDARY_ID, KIND_TRANSFER } from './transaction.js';
+import { encodeId, encodeReasonCode, encodeTerms, encodeTransfer, getKind, isSameItem, KIND_SECONDARY_ID } from './transaction.js';
 
-const CODE_SECONDARY_ID_USED = 25;
 const LEAF_KEY_FLAG = 0x80;
+const LEAF_TYPE_LATER_OUTCOME = 140;
 const RECEIPT_KEYS = [
-  'type', 'member', 'id', 'secondary_id', 'key', 'from', 'to', 'amount', 'memo', 'status', 'reason',
-  'height', 'block_time', 'index', 'path', 'finality', 'eras', 'steps',
+  'type', 'member', 'id', 'secondary_id', 'key', 'from', 'to', 'amount', 'memo', 'kind', 'deadline', 'priority', 'reason_code',
+  'first_height', 'first_index', 'status', 'reason', 'height', 'block_time', 'index', 'path', 'finality', 'eras', 'steps',
 ];
-const TRANSFER_REJECTION_CODES = new Map([
-  ['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4], ['member_suspended', 15], ['key_limit_exceeded', 16],
-  ['duplicate_payment', 23],
+const STATUS_CODES = new Map([['settled', 0], ['reserved', 32], ['queued', 33], ['canceled', 35], ['timed_out', 36]]);
+const SECONDARY_ID_CODES = new Map([['settled', 25], ['reserved', 39], ['queued', 40]]);
+const REJECTION_CODES = new Map([
+  ['insufficient_funds', 2], ['unknown_account', 3], ['atomic_failure', 4], ['limit_exceeded', 13], ['member_suspended', 15],
+  ['key_limit_exceeded', 16], ['duplicate_payment', 23], ['rejected_by_payee', 34], ['unknown_payment', 37], ['not_authorized', 38],
 ]);
 
 function getOutcomeCode({ status, reason, secondary_id: secondaryId }) {
-  if (status === 'settled' && reason === undefined) return secondaryId === undefined ? 0 : CODE_SECONDARY_ID_USED;
-  const isRejection = secondaryId === undefined && status === 'rejected' && TRANSFER_REJECTION_CODES.has(reason);
-  requireCondition(isRejection, `${JSON.stringify({ status, reason })} is not an outcome of a transfer`);
-  return TRANSFER_REJECTION_CODES.get(reason);
+  let code;
+  if (reason === undefined) code = (secondaryId === undefined ? STATUS_CODES : SECONDARY_ID_CODES).get(status);
+  else if (secondaryId === undefined && status === 'rejected') code = REJECTION_CODES.get(reason);
+  requireCondition(code !== undefined, `${JSON.stringify({ status, reason })} is not an outcome of a transfer`);
+  return code;
+}
+
+function hashItemLeaf(network, receipt) {
+  const { code: kindCode } = getKind(receipt);
+  const hasSecondaryId = receipt.secondary_id !== undefined;
+  // A receipt from a block of protocol version 1 has no key.
+  const key = receipt.key === undefined ? [] : [encodeBytes32(receipt.key)];
+  const itemType = (hasSecondaryId ? KIND_SECONDARY_ID : kindCode) | (key.length > 0 ? LEAF_KEY_FLAG : 0);
+  return computeSha256(
+    encodeU8(itemType), encodeU8(getOutcomeCode(receipt)), ...key, encodeText8(receipt.member),
+    ...(hasSecondaryId ? [encodeId(receipt.secondary_id)] : []), encodeTransfer(network, receipt.member, receipt),
+    ...(hasSecondaryId && receipt.kind !== undefined ? [encodeU8(kindCode)] : []), encodeTerms(receipt),
+  );
+}
+
+/** The leaf of a final outcome has the hash of the leaf with which its payment has opened. */
+function hashLeaf(network, receipt) {
+  const { first_height: firstHeight, first_index: firstIndex, reason_code: reasonCode } = receipt;
+  if (firstHeight === undefined && firstIndex === undefined) return hashItemLeaf(network, receipt);
+  const { openStatus } = getKind(receipt);
+  requireCondition(openStatus && receipt.secondary_id === undefined, 'only a hold or a queued payment has a first_height');
+  return computeSha256(
+    encodeU8(LEAF_TYPE_LATER_OUTCOME), encodeU8(getOutcomeCode(receipt)),
+    reasonCode === undefined ? encodeU32(0) : encodeReasonCode(reasonCode), encodeU64(firstHeight), encodeU32(firstIndex ?? 0),
+    hashItemLeaf(network, { ...receipt, status: openStatus, reason: undefined, reason_code: undefined }),
+  );
 }
 
 function verifyInclusion(header, leaf, { index, path }) {
@@ -34,22 +65,18 @@ function verifyInclusion(header, leaf, { index, path }) {
   requireCondition(root.toString('hex') === header.outcome_root, `the outcome is not in block ${header.height}`);
 }
 
+/** Reports whether a valid receipt proves that its amount has moved. */
+export const isPaid = (receipt) => receipt.status === 'settled' && getKind(receipt).isPayment === true;
+
 /**
- * Throws unless `receipt` proves its outcome, which may be a rejection. If `expectedTransfer` is given,
+ * Throws unless `receipt` proves its outcome, which need not be a payment: see isPaid. If `expectedTransfer` is given,
  * the receipt must also be for that transfer.
  */
 export function verifyReceipt(network, receipt, expectedTransfer = receipt) {
   requireCondition(receipt.type === 'receipt' && !receipt.operation, 'the document is not the receipt of a transfer');
   requireKnownKeys(receipt, RECEIPT_KEYS);
-  const item = encodeTransfer(network, receipt.member, receipt);
-  requireCondition(item.equals(encodeTransfer(network, receipt.member, expectedTransfer)), 'the receipt is for another transfer');
-  // A receipt from a block of protocol version 1 has no key.
-  const key = receipt.key === undefined ? [] : [encodeBytes32(receipt.key)];
-  const secondaryId = receipt.secondary_id === undefined ? [] : [encodeId(receipt.secondary_id)];
-  const itemType = (secondaryId.length > 0 ? KIND_SECONDARY_ID : KIND_TRANSFER) | (key.length > 0 ? LEAF_KEY_FLAG : 0);
-  const leaf = computeSha256(
-    encodeU8(itemType), encodeU8(getOutcomeCode(receipt)), ...key, encodeText8(receipt.member), ...secondaryId, item,
-  );
+  requireCondition(isSameItem(network, receipt.member, receipt, expectedTransfer), 'the receipt is for another transfer');
+  const leaf = hashLeaf(network, receipt);
 
   const header = verifyFinality(network, receipt);
   const blockTime = parseTime(network.genesis.time) + header.slot * network.genesis.slot_milliseconds;

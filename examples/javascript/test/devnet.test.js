@@ -104,6 +104,19 @@ test('a rejection has a receipt, which needs a quorum', async () => {
   assert.throws(() => verifyReceipt(network, receipt), /below two thirds/);
 });
 
+test('a hold is no payment until its payee accepts it', async () => {
+  const hold = { ...createTransfer('hold'), kind: 'hold', deadline: new Date(Date.now() + 60_000).toISOString() };
+  const verifyInCli = (receipt) => {
+    writeFileSync(resolvePath('hold.json'), JSON.stringify(receipt));
+    return runCli('verify', resolvePath('hold.json')).status;
+  };
+  assert.equal(verifyInCli(await sendTransfer(network, nodes, payer, hold)), 4);
+  await assert.rejects(sendTransfer(network, nodes, payer, createTransfer('hold')), { code: 'id_conflict' });
+  const accept = { id: 'accept-hold', kind: 'accept', from: payee.member, to: payer.member, amount: '0.00', memo: hold.id };
+  assert.equal(verifyInCli(await sendTransfer(network, nodes, payee, accept)), 1);
+  assert.equal(verifyInCli(await sendTransfer(network, nodes, payer, hold)), 0);
+});
+
 test('a receipt verifies across an era change', async () => {
   const deposit = signDeposit(network, payee, Date.now() + 60_000, { id: 'deposit', validator: 1, fromNumber: 0, amount: '1.00' });
   assert.equal((await submitTransaction(nodes, deposit)).status, 'settled');

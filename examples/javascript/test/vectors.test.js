@@ -5,7 +5,7 @@ import { test } from 'node:test';
 import { parseDocument } from '../src/encoding.js';
 import { findConflict, verifyEvidence } from '../src/evidence.js';
 import { createNetwork, verifyPossession } from '../src/genesis.js';
-import { verifyReceipt } from '../src/receipt.js';
+import { isPaid, verifyReceipt } from '../src/receipt.js';
 import { signDeposit, signTransfers } from '../src/transaction.js';
 import { assertTamperingFails } from './tamper.js';
 
@@ -61,6 +61,21 @@ test('the published receipt verifies, and fails with a field changed', () => {
   // The era proof covers each field of a finality proof, with fewer pairings per change.
   assertTamperingFails(receipt, verifyPublishedReceipt, ['header', 'link', 'eras']);
   assertTamperingFails(receipt.eras, verifyPublishedReceipt);
+});
+
+test('each receipt of an open payment verifies, covers its fields, and is a payment only once settled', () => {
+  const { genesis: openGenesis, transaction, expiry: openExpiry, receipts } = readTestDocument('open-payments');
+  const openNetwork = createNetwork(openGenesis);
+  for (const published of receipts) {
+    assertTamperingFails(published, (document) => verifyReceipt(openNetwork, document), ['finality', 'path', 'height', 'block_time']);
+    assert.throws(() => verifyReceipt(openNetwork, published, { ...published, kind: undefined }));
+    if (published.status === 'settled') continue;
+    assert.throws(() => verifyReceipt(openNetwork, { ...published, status: 'settled', reason: undefined, reason_code: undefined }));
+  }
+  assert.deepEqual(receipts.filter(isPaid).map(({ id }) => id), ['accepted']);
+  const opened = receipts.filter(({ height, secondary_id: secondaryId }) => height === 1 && !secondaryId);
+  opened[0] = { ...opened[0], secondaryIds: ['alias'] };
+  assert.equal(signTransfers(openNetwork, signer, Date.parse(openExpiry), opened).toString('base64'), transaction);
 });
 
 test('the receipt of a secondary ID proves its transfer', () => {

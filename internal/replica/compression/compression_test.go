@@ -56,7 +56,12 @@ func signEveryForm(network *testnet.Network) [][]byte {
 	referenced[1].ID, referenced[2].SecondaryIDs[0] = strings.ToUpper(uuid), uuid[:35]+"g"
 	legacy := types.Transaction{Member: from.Member, Expiry: atomic.Expiry, UsesLegacyFormat: true}
 	legacy.Transfers = []types.Transfer{referenced[0].WithoutDetails(), transfers[2]}
+	hold, queued, reason := referenced[0], transfers[2], types.ReasonCode{'A', 'C'}
+	hold.Kind, hold.Deadline = types.ItemHold, 1
+	queued.Kind, queued.Terms = types.ItemQueued, types.Terms{Deadline: types.NewDeadline(atomic.Expiry) + 7, Priority: 255}
 	return [][]byte{
+		network.SignTransfers(0, 3, hold, queued, types.NewAccept(from.Member, to.Member, uuid, 1), transfers[1],
+			types.NewReject(from.Member, to.Member, "b", reason, 1), types.NewCancel(from.Member, uuid, 2), types.NewRecall(hold, reason, 1)),
 		network.SignTransfers(0, 3, referenced...),
 		network.SignTransaction(network.MemberKeys[0], legacy),
 		network.SignTransfers(0, 9, transfers[0]),

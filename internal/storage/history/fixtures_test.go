@@ -57,8 +57,9 @@ func finalizeBlock(parent *types.Header, block *types.Block) *ledger.Finalized {
 	for item := range block.Items() {
 		result.IDs = append(result.IDs, item.Digest())
 	}
+	result.IDs = appendLaterDigests(result.IDs, block)
 	block.Header = types.Header{
-		Height: parent.Height + 1, Slot: parent.Slot + 2, ParentHash: parent.Hash(), VotesHash: block.Votes.Hash(),
+		Version: block.Header.Version, Height: parent.Height + 1, Slot: parent.Slot + 2, ParentHash: parent.Hash(), VotesHash: block.Votes.Hash(),
 		ResultsHash: block.Results.Hash(), OutcomeRoot: result.Outcomes.Root(), OutcomeCount: uint32(len(result.IDs)),
 	}
 	for _, batch := range block.Batches {

@@ -18,7 +18,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-type generator struct{ *rand.Rand }
+type generator struct {
+	*rand.Rand
+	hasExtendedKinds bool
+}
 
 func (g generator) drawID() string {
 	uuid := testnet.DrawUUID(g.Rand)
@@ -58,9 +61,27 @@ func (g generator) drawTransaction() []byte {
 		for index := 0; index < g.IntN(3) && !transaction.UsesLegacyFormat; index++ {
 			transfer.SecondaryIDs[index] = g.drawID()
 		}
+		if g.hasExtendedKinds && !transaction.IsAtomic && !transaction.UsesLegacyFormat {
+			transfer = g.drawKind(transfer, transaction.Expiry)
+		}
 		transaction.Transfers = append(transaction.Transfers, transfer)
 	}
 	return testnet.Must(transaction.Encode())
+}
+
+// drawKind returns transfer as an item of any kind that has its fields.
+func (g generator) drawKind(transfer types.Transfer, expiry time.Time) types.Transfer {
+	reason, deadline := types.ReasonCode{'A', 'C', '0', '4'}, 1+types.Deadline(g.Int64N(expiry.UnixMilli()+9))
+	hold, queued := transfer, transfer
+	hold.Kind, hold.Deadline = types.ItemHold, deadline
+	queued.Kind, queued.Terms = types.ItemQueued, types.Terms{Deadline: deadline, Priority: uint8(g.Uint32())}
+	from, to := transfer.From.Member, transfer.To.Member
+	item := []types.Transfer{
+		transfer, hold, queued, types.NewAccept(from, to, transfer.ID, 1), types.NewReject(from, to, transfer.ID, reason, 1),
+		types.NewCancel(from, transfer.ID, 1), types.NewRecall(transfer, reason, 1),
+	}[g.IntN(7)]
+	item.Details = transfer.Details
+	return item
 }
 
 func (g generator) drawBatch() (batch []byte) {
@@ -110,7 +131,7 @@ func checkRoundTrip(t *testing.T, encoder *Encoder, batch []byte, packed *Packed
 
 func TestPackedBatchesKeepEveryByteAndItem(t *testing.T) {
 	for seed := range uint64(200) {
-		g, encoder := generator{rand.New(rand.NewPCG(seed, 0))}, new(Encoder)
+		g, encoder := generator{rand.New(rand.NewPCG(seed, 0)), seed%2 == 1}, new(Encoder)
 		batches := [][]byte{g.drawBatch(), g.drawBatch()}
 		for index, packed := range []*Packed{encoder.Pack(batches[0]), encoder.Pack(batches[1])} {
 			checkRoundTrip(t, encoder, batches[index], packed, g.drawFilter(), g.drawFilter(), g.drawFilter(), g.drawFilter())
@@ -120,12 +141,13 @@ func TestPackedBatchesKeepEveryByteAndItem(t *testing.T) {
 }
 
 func TestPackedBatchHasGoldenBytes(t *testing.T) {
-	const expectedHash = "3502461ea68b86b2"
-	var encoder Encoder
-	packed := encoder.Pack(slices.Concat(generator{rand.New(rand.NewPCG(1, 0))}.drawBatch(), buildPlainBatch(30)))
-	hash := sha256.Sum256(slices.Concat(packed.Directory, packed.Payload, encoder.EncodeDictionary()))
-	if actual := hex.EncodeToString(hash[:8]); actual != expectedHash {
-		t.Fatalf("the packed batch has hash %s, expected %s: stored batches need a new record type", actual, expectedHash)
+	for hasExtendedKinds, expectedHash := range map[bool]string{false: "3502461ea68b86b2", true: "e797af3edd40cb50"} {
+		var encoder Encoder
+		packed := encoder.Pack(slices.Concat(generator{rand.New(rand.NewPCG(1, 0)), hasExtendedKinds}.drawBatch(), buildPlainBatch(30)))
+		hash := sha256.Sum256(slices.Concat(packed.Directory, packed.Payload, encoder.EncodeDictionary()))
+		if actual := hex.EncodeToString(hash[:8]); actual != expectedHash {
+			t.Fatalf("the packed batch has hash %s, expected %s: stored batches need a new record type", actual, expectedHash)
+		}
 	}
 }
 
@@ -190,7 +212,7 @@ func TestEveryChangedByteOfThePayloadIsDetected(t *testing.T) {
 // FuzzPack requires that whatever is packed is restored, and that no stored bytes cause a panic.
 func FuzzPack(f *testing.F) {
 	for seed := range uint64(8) {
-		transaction := generator{rand.New(rand.NewPCG(seed, 1))}.drawTransaction()
+		transaction := generator{rand.New(rand.NewPCG(seed, 1)), true}.drawTransaction()
 		f.Add(transaction, uint16(seed*7), byte(seed*37))
 		f.Add(transaction[:len(transaction)-1], uint16(0), byte(0))
 	}
