@@ -100,7 +100,7 @@ func readRepayments(directory string) (transfers []types.Transfer) {
 // readListedTransfers returns the member and the ID of each transfer in a CSV file of an export.
 func readListedTransfers(path string) (ids [][2]string) {
 	for _, record := range testnet.Must(csv.NewReader(bytes.NewReader(testnet.Must(os.ReadFile(path)))).ReadAll()) {
-		if record[4] == "transfer" {
+		if slices.Contains([]string{"transfer", "hold", "queued_transfer"}, record[4]) {
 			ids = append(ids, [2]string{record[2], record[3]})
 		}
 	}

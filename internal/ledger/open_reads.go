@@ -103,6 +103,18 @@ func (q *OpenPaymentQuery) BuildCursor(last *OpenPayment) *OpenPaymentCursor {
 	return cursor
 }
 
+// ListAllOpenPayments returns every open payment of the finalized state, by deadline and then by arrival.
+func (l *Ledger) ListAllOpenPayments() (payments []types.OpenPayment) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	view := l.viewCommittedState()
+	l.head.open.trees[byDeadline].Scan(func(entry indexEntry) bool {
+		payments = append(payments, l.readOpenPayment(&view, entry.slot).OpenPayment)
+		return true
+	})
+	return payments
+}
+
 // FindOpenPayment returns the payment with digest, or nil unless it is open in the state of the returned registry.
 func (l *Ledger) FindOpenPayment(digest types.IDDigest) (*OpenPayment, *Registry) {
 	l.mutex.RLock()

@@ -55,6 +55,7 @@ type reconciliation struct {
 	unproven       successor.ItemCounts
 	repaymentCount uint64
 	shortfallCount int
+	timedOutCount  int
 }
 
 func NewExportGenesisCommand(a *app.App) (command *cobra.Command) {
@@ -270,7 +271,11 @@ func (e *genesisExport) writeReconciliation(
 		files.unproven, err = branches.WriteUnprovenItems(ctx, output)
 		return err
 	})
-	return files, errors.Join(conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr, unprovenErr)
+	openPaymentsErr := e.locateOutput(successor.OpenPaymentsFile).Write(func(output io.Writer) (err error) {
+		files.timedOutCount, err = branches.WriteOpenPayments(output)
+		return err
+	})
+	return files, errors.Join(openPaymentsErr, conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr, unprovenErr)
 }
 
 func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
@@ -285,7 +290,7 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
 		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
 		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
-		"shortfall_count": files.shortfallCount, "unproven": files.unproven,
+		"shortfall_count": files.shortfallCount, "unproven": files.unproven, "timed_out_count": files.timedOutCount,
 	}, func() {
 		e.PrintTable(app.Row{"Genesis:", path}, app.Row{"Hash:", genesis.Hash()}, app.Row{"From height:", e.options.Height}, app.Row{"Block hash:", genesis.Predecessor.BlockHash},
 			app.Row{"Supply:", formattedSupply}, app.Row{"Validators:", len(genesis.Validators)}, app.Row{"Penalized:", penalized}, app.Row{"Removed:", removed})
@@ -295,6 +300,9 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 		}
 		e.PrintLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
 			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
+		if files.timedOutCount > 0 {
+			e.PrintLine("%s lists %d holds and queued payments that were left open, and count as timed_out", successor.OpenPaymentsFile, files.timedOutCount)
+		}
 		if files.shortfallCount > 0 {
 			e.PrintLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.shortfallCount)
 		}

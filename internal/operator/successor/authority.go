@@ -279,14 +279,18 @@ func (b *Branches) isAmbiguousMember(member []byte) bool {
 
 // isAuthorized reports whether the key and the members of transaction are valid by the other branches too.
 func (b *Branches) isAuthorized(transaction *laterTransaction) bool {
+	if transaction.signedIn.Height <= b.baseHeight {
+		// All branches have opened this payment.
+		return true
+	}
 	for _, item := range transaction.Items() {
 		if b.isAmbiguousMember(item.ToMember) {
 			return false
 		}
 	}
 	signer := memberKey{string(transaction.Member), *transaction.GetMemberKey()}
-	if !transaction.IsOperation && b.isSuspendedElsewhere(transaction.branch, signer.member, transaction.header.Slot) {
+	if !transaction.IsOperation && b.isSuspendedElsewhere(transaction.branch, signer.member, transaction.signedIn.Slot) {
 		return false
 	}
-	return !b.isAmbiguousMember(transaction.Member) && b.hasAuthority(transaction.branch, signer, transaction.header.Slot)
+	return !b.isAmbiguousMember(transaction.Member) && b.hasAuthority(transaction.branch, signer, transaction.signedIn.Slot)
 }

@@ -36,6 +36,9 @@ type Branches struct {
 	ownerKeys map[string]types.PublicKey
 	// rejectedReturns has the results of NewRejectedReturnDigest that the successor inherits.
 	rejectedReturns []types.IDDigest
+	// openAtExport are the open payments of the exported state, and openAtTips those of each branch's last block.
+	openAtExport, openAtTips []types.OpenPayment
+	opened                   openedItems
 	// repayments are set by WriteRepayments. Each element is a single transfer or an all-or-nothing transaction.
 	repayments [][]repaymentLine
 }
@@ -51,7 +54,7 @@ type branch struct {
 // ReadBranches verifies and executes the blocks of sources after their fork point, or after the first one's
 // block at options.Height if that is earlier. It then determines which transfers a successor of that block repays.
 func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Branches, error) {
-	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}}
+	b := &Branches{sources: sources, baseHeight: options.Height, outcomes: laterOutcomes{}, opened: openedItems{}}
 	for _, source := range sources {
 		if err := source.checkTip(); err != nil {
 			return nil, err
@@ -72,6 +75,9 @@ func ReadBranches(ctx context.Context, sources []*Source, options *Options) (*Br
 		if err := b.replayBranch(ctx, branch, options.Height); err != nil {
 			return nil, err
 		}
+	}
+	if err := b.visitTransactions(ctx, b.outcomes.addTransaction); err != nil {
+		return nil, err
 	}
 	if err := b.resolveAuthority(options.OwnerKeys); err != nil {
 		return nil, err
@@ -113,9 +119,11 @@ func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHei
 		return err
 	}
 	tip, before := branch.store.Tip(), state.Registry()
+	var neededPayments []types.OpenPayment
 	recordExported := func() {
 		if state.Registry().Height == exportedHeight && branch.commonHeight == exportedHeight {
-			b.exported = state.Registry()
+			b.exported, b.openAtExport = state.Registry(), state.ListAllOpenPayments()
+			neededPayments = append(neededPayments, b.openAtExport...)
 		}
 	}
 	recordExported()
@@ -132,7 +140,7 @@ func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHei
 			isExported := block.Header.Height <= branch.commonHeight
 			b.revocations.AddBlock(before, state.Registry(), isExported)
 			branch.addBlock(block, before, state.Registry())
-			b.outcomes.addBlock(block, branch.bit, isExported)
+			neededPayments = appendClosedPayments(neededPayments, block)
 		}
 	}
 	if err := branch.verifyTipFinality(&tip.Header, before.Set); err != nil {
@@ -144,13 +152,16 @@ func (b *Branches) replayBranch(ctx context.Context, branch *branch, exportedHei
 			source.keys = state.Registry().Keys
 		}
 	}
-	return nil
+	openAtTip := state.ListAllOpenPayments()
+	b.openAtTips = append(b.openAtTips, openAtTip...)
+	return b.opened.loadItems(ctx, branch.Source, append(neededPayments, openAtTip...))
 }
 
-// laterTransaction is a transaction of a block after the fork point.
+// laterTransaction is a transaction of a block after the fork point, or the payment of one of its later outcomes.
 type laterTransaction struct {
 	*types.RawTransaction
-	header *types.Header
+	// header is that of the block with the outcomes, and signedIn that of the block with the items.
+	header, signedIn *types.Header
 	// outcomes has one element per item.
 	outcomes []types.Outcome
 	// branch is nil in a scan of a single source.
@@ -160,11 +171,11 @@ type laterTransaction struct {
 // isExported reports whether the successor includes the transaction's block.
 func (t *laterTransaction) isExported() bool { return t.header.Height <= t.branch.commonHeight }
 
-// scanSettledItems yields the transfers, or the operation, that the transaction has settled.
+// scanSettledItems yields the payments, or the operation, that the transaction has settled.
 func (t *laterTransaction) scanSettledItems() iter.Seq[*types.RawItem] {
 	return func(yield func(*types.RawItem) bool) {
 		for index, item := range t.Items() {
-			if t.outcomes[index] == types.OutcomeSettled && !yield(&item) {
+			if t.outcomes[index] == types.OutcomeSettled && (t.IsOperation || item.Kind.IsPayment()) && !yield(&item) {
 				return
 			}
 		}
@@ -177,7 +188,7 @@ type transactionVisitor func(*laterTransaction) error
 // visitTransactions calls visit for the transactions of each branch after the fork point, in order.
 func (b *Branches) visitTransactions(ctx context.Context, visit transactionVisitor) error {
 	for _, branch := range b.branches {
-		if err := branch.visitTransactionsAfter(ctx, b.baseHeight, func(transaction *laterTransaction) error {
+		if err := b.visitTransactionsAfter(ctx, branch.Source, b.baseHeight, func(transaction *laterTransaction) error {
 			transaction.branch = branch
 			return visit(transaction)
 		}); err != nil {
@@ -188,12 +199,12 @@ func (b *Branches) visitTransactions(ctx context.Context, visit transactionVisit
 }
 
 // visitTransactionsAfter reads blocks that replayBranch has validated.
-func (s *Source) visitTransactionsAfter(ctx context.Context, height uint64, visit transactionVisitor) error {
+func (b *Branches) visitTransactionsAfter(ctx context.Context, s *Source, height uint64, visit transactionVisitor) error {
 	for block, err := range s.readBlocks(ctx, height+1, s.GetTipHeight()) {
 		if err != nil {
 			return err
 		}
-		if err := visitBlockTransactions(block, visit); err != nil {
+		if err := b.opened.visitBlock(block, visit); err != nil {
 			return err
 		}
 	}
@@ -205,7 +216,7 @@ func visitBlockTransactions(block *types.Block, visit transactionVisitor) (err e
 	for _, rest := range block.Batches {
 		for ; len(rest) > 0; outcomes = outcomes[raw.ItemCount:] {
 			if rest, err = raw.Parse(rest); err == nil {
-				err = visit(&laterTransaction{RawTransaction: raw, header: &block.Header, outcomes: outcomes[:raw.ItemCount]})
+				err = visit(&laterTransaction{RawTransaction: raw, header: &block.Header, signedIn: &block.Header, outcomes: outcomes[:raw.ItemCount]})
 			}
 			if err != nil {
 				return err

@@ -46,11 +46,12 @@ func (b *Branches) WriteUnprovenItems(ctx context.Context, output io.Writer) (It
 }
 
 // visitCandidates reads all sources, because one that lacks the certificate of a last tip can still have that block's child.
-func (b *Branches) visitCandidates(_ context.Context, visit transactionVisitor) error {
-	isTipOrDescendant := map[types.Hash]bool{}
+func (b *Branches) visitCandidates(ctx context.Context, visit transactionVisitor) error {
+	// tipSources has each last tip and its descendants, with the source of that tip.
+	tipSources := map[types.Hash]*Source{}
 	for _, source := range b.sources {
 		if tip := source.store.Tip().Header; !b.isExtended(source) {
-			isTipOrDescendant[tip.Hash()] = true
+			tipSources[tip.Hash()] = source
 		}
 	}
 	type homeCandidate struct {
@@ -71,23 +72,34 @@ func (b *Branches) visitCandidates(_ context.Context, visit transactionVisitor) 
 	}
 	slices.SortStableFunc(candidates, func(left, right homeCandidate) int { return cmp.Compare(left.Height, right.Height) })
 	for _, candidate := range candidates {
-		if !isTipOrDescendant[candidate.ParentHash] {
+		source := tipSources[candidate.ParentHash]
+		if source == nil {
 			continue
 		}
-		isTipOrDescendant[candidate.Hash] = true
+		tipSources[candidate.Hash] = source
 		if !hasIntactCopy[candidate.Hash] {
 			return fmt.Errorf("the unfinalized block %d of %s, with the hash %v, is damaged, so %s would lack its transfers: pass a home that has it as --other-home",
 				candidate.Height, candidate.directory, candidate.Hash, UnprovenFile)
 		} else if candidate.Block == nil {
 			continue
 		}
-		err := candidate.Block.CheckBody()
-		if err == nil {
-			err = visitBlockTransactions(candidate.Block, visit)
-		}
-		if err != nil {
+		if err := b.visitCandidate(ctx, source, candidate.Block, visit); err != nil {
 			return fmt.Errorf("read the candidate blocks of %s: %w", candidate.directory, err)
 		}
 	}
 	return nil
+}
+
+// visitCandidate requires that it has been called for the ancestors of block above the tip of source.
+func (b *Branches) visitCandidate(ctx context.Context, source *Source, block *types.Block, visit transactionVisitor) error {
+	if err := block.CheckBody(); err != nil {
+		return err
+	}
+	if err := b.opened.addBlock(block, func(openedKey) bool { return true }); err != nil {
+		return err
+	}
+	if err := b.opened.loadItems(ctx, source, appendClosedPayments(nil, block)); err != nil {
+		return err
+	}
+	return b.opened.visitBlock(block, visit)
 }

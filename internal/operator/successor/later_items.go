@@ -32,7 +32,7 @@ type itemSelector func(*laterTransaction, *types.RawItem) bool
 func (b *Branches) WriteLaterItems(ctx context.Context, sourceIndex int, output io.Writer) (ItemCounts, error) {
 	source := b.sources[sourceIndex]
 	visitAll := func(ctx context.Context, visit transactionVisitor) error {
-		return source.visitTransactionsAfter(ctx, source.commonHeight, visit)
+		return b.visitTransactionsAfter(ctx, source, source.commonHeight, visit)
 	}
 	return b.writeCSV(ctx, output, visitAll, func(*laterTransaction, *types.RawItem) bool { return true })
 }
@@ -58,7 +58,7 @@ func (b *Branches) isKeptConflict(transaction *laterTransaction, item *types.Raw
 func (b *Branches) CheckKeptTransfers(ctx context.Context) error {
 	return b.visitTransactions(ctx, func(transaction *laterTransaction) error {
 		for item := range transaction.scanSettledItems() {
-			if item.Kind == types.ItemTransfer && b.isKeptConflict(transaction, item) {
+			if item.Kind.IsPayment() && b.isKeptConflict(transaction, item) {
 				return fmt.Errorf("block %d has the transfer %q of %s, whose key or party another branch contradicts: export an earlier --height, or "+
 					"pass --keep-conflicts if the members accept all such transfers, which %s then lists",
 					transaction.header.Height, item.ID, item.Member, KeptConflictsFile)
@@ -88,8 +88,7 @@ func selectDistinct(isSelected itemSelector) itemSelector {
 func (b *Branches) writeCSV(
 	ctx context.Context, output io.Writer, visitAll func(context.Context, transactionVisitor) error, isSelected itemSelector,
 ) (counts ItemCounts, _ error) {
-	genesis := b.sources[0].Genesis
-	buffer := safetext.AppendCSVRecord(nil, "height", "block_time", "member", "id", "kind", "from", "to", "amount", "memo")
+	buffer := appendCSVHeader(nil)
 	if _, err := output.Write(buffer); err != nil {
 		return counts, err
 	}
@@ -99,20 +98,31 @@ func (b *Branches) writeCSV(
 			if !isSelected(transaction, item) {
 				continue
 			}
-			height, member, id := strconv.FormatUint(transaction.header.Height, 10), string(item.Member), string(item.ID)
-			blockTime := genesis.SlotEnd(transaction.header.Slot).Format(time.RFC3339Nano)
 			if item.Kind == types.ItemOperation {
 				counts.OperationCount++
-				buffer = safetext.AppendCSVRecord(buffer, height, blockTime, member, id, string(item.Operation().Kind), "", "", "", "")
-				continue
+				buffer = b.appendCSVRow(buffer, transaction.header, item, string(item.Operation().Kind))
+			} else {
+				counts.TransferCount++
+				buffer = b.appendCSVRow(buffer, transaction.header, item, string(types.EntryTransfer))
 			}
-			counts.TransferCount++
-			transfer := item.Transfer()
-			buffer = safetext.AppendCSVRecord(buffer, height, blockTime, member, id, string(types.EntryTransfer),
-				transfer.From.String(), transfer.To.String(), types.FormatAmount(transfer.Amount, genesis.Decimals), transfer.Memo)
 		}
 		_, err := output.Write(buffer)
 		return err
 	})
 	return counts, err
+}
+
+func appendCSVHeader(buffer []byte) []byte {
+	return safetext.AppendCSVRecord(buffer, "height", "block_time", "member", "id", "kind", "from", "to", "amount", "memo")
+}
+
+func (b *Branches) appendCSVRow(buffer []byte, header *types.Header, item *types.RawItem, kind string) []byte {
+	var from, to, amount, memo string
+	genesis := b.sources[0].Genesis
+	if item.Kind != types.ItemOperation {
+		transfer := item.Transfer()
+		from, to, amount, memo = transfer.From.String(), transfer.To.String(), types.FormatAmount(transfer.Amount, genesis.Decimals), transfer.Memo
+	}
+	return safetext.AppendCSVRecord(buffer, strconv.FormatUint(header.Height, 10), genesis.SlotEnd(header.Slot).Format(time.RFC3339Nano),
+		string(item.Member), string(item.ID), kind, from, to, amount, memo)
 }

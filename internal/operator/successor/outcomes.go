@@ -38,13 +38,15 @@ func (o laterOutcome) isRestored(branches branchSet) bool {
 
 type laterOutcomes map[types.IDDigest]laterOutcome
 
-func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported bool) {
-	for item := range block.Items() {
-		// A secondary ID follows its transfer: it is exported, repaid or free with it.
-		if item.Outcome == types.OutcomeDuplicate || item.Kind == types.ItemSecondaryID {
+func (o laterOutcomes) addTransaction(transaction *laterTransaction) error {
+	branch, isExported := transaction.branch.bit, transaction.isExported()
+	for index, item := range transaction.Items() {
+		// A secondary ID follows its transfer: it is exported, repaid or free with it. Resolutions and messages are not repeated.
+		outcome := transaction.outcomes[index]
+		if outcome == types.OutcomeDuplicate || outcome.IsOpen() || (!transaction.IsOperation && !item.Kind.IsPayment()) {
 			continue
 		}
-		digest, fullHash, isSettled := item.Digest(), sha256.Sum256(item.Bytes), item.Outcome == types.OutcomeSettled
+		digest, fullHash, isSettled := item.Digest(), sha256.Sum256(item.Bytes), outcome == types.OutcomeSettled
 		merged, contentHash := o[digest], [16]byte(fullHash[:])
 		if isSettled && (merged.settledOn == 0 || merged.contentHash == contentHash) {
 			merged.contentHash, merged.settledOn = contentHash, merged.settledOn|branch
@@ -55,6 +57,7 @@ func (o laterOutcomes) addBlock(block *types.Block, branch branchSet, isExported
 		merged.isExportedSettlement = merged.isExportedSettlement || (isExported && isSettled)
 		o[digest] = merged
 	}
+	return nil
 }
 
 func (o laterOutcomes) updateOutcome(digest types.IDDigest, update func(*laterOutcome)) {

@@ -27,6 +27,8 @@ type repaymentLine struct {
 type OwnerKeys map[string][]types.PublicKey
 
 func (b *Branches) newRepaymentLine(transfer types.Transfer, branch *branch) repaymentLine {
+	// The payment has settled, so its repayment needs no answer and has no deadline.
+	transfer.Kind, transfer.Terms = 0, types.Terms{}
 	line := repaymentLine{Transfer: transfer}
 	for _, name := range []string{transfer.From.Member, transfer.To.Member} {
 		if b.exported.FindMember(name) == nil {
@@ -51,10 +53,10 @@ func (b *Branches) listRepayable(ctx context.Context) (map[*branch][][]repayment
 		var lines []repaymentLine
 		transfers := transaction.DecodeTransfers()
 		for index, item := range transaction.Items() {
-			if item.Kind != types.ItemTransfer {
+			if item.Kind == types.ItemSecondaryID {
 				continue
 			}
-			if transaction.outcomes[index] == types.OutcomeSettled && b.outcomes[item.Digest()].isRepayable() {
+			if item.Kind.MovesMoney(transaction.outcomes[index]) && b.outcomes[item.Digest()].isRepayable() {
 				lines = append(lines, b.newRepaymentLine(transfers[0], transaction.branch))
 			}
 			transfers = transfers[1:]

@@ -47,7 +47,20 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	for _, founder := range source.Genesis.Validators {
 		e.proofs[founder.Key] = founder.ProofOfPossession
 	}
-	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, append(branches.outcomes.listConflictingIDs(), branches.rejectedReturns...))
+	releasedIDs, err := branches.listReleasedIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	changes := usedids.Changes{Added: append(branches.outcomes.listConflictingIDs(), branches.rejectedReturns...), Omitted: releasedIDs}
+	for _, payment := range branches.listTimedOut() {
+		changes.Added = append(changes.Added, payment.Digest)
+	}
+	idsHash, err := e.replayAndWriteIDs(ctx, options.Height, idsPath, changes)
+	if err == nil {
+		// Without branches, only this replay has the exported state.
+		branches.openAtExport = e.state.ListAllOpenPayments()
+		err = branches.opened.loadItems(ctx, source, branches.openAtExport)
+	}
 	if err == nil {
 		err = branches.excludeOffenders(options, e.state.Registry())
 	}
@@ -101,7 +114,7 @@ func selectStartTime(options *Options, blockTime time.Time) (time.Time, error) {
 // replayAndWriteIDs reads each block up to height once. It executes only those above
 // the newest usable snapshot.
 func (e *exporter) replayAndWriteIDs(
-	ctx context.Context, height uint64, path string, laterIDs []types.IDDigest,
+	ctx context.Context, height uint64, path string, changes usedids.Changes,
 ) (idsHash types.Hash, err error) {
 	state, replayer, err := startNewestReplay(height, e.source)
 	if err != nil {
@@ -130,7 +143,7 @@ func (e *exporter) replayAndWriteIDs(
 			}
 		}
 	}
-	return usedids.Export(ctx, vfs.Default, path, blocks, inherited, laterIDs...)
+	return usedids.Export(ctx, vfs.Default, path, blocks, inherited, changes)
 }
 
 // recordBlock collects proofs of possession, which a state of version 1 does not hold.

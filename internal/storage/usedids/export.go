@@ -18,14 +18,20 @@ import (
 // defaultIDsPerRun bounds the memory of an export to about 100 MB.
 const defaultIDsPerRun = 4 << 20
 
-// Export writes to path otherIDs, the IDs of all items of blocks and those of inherited, which
+// Changes are the differences between the IDs of an export and those of its blocks.
+type Changes struct {
+	Added   []types.IDDigest
+	Omitted map[types.IDDigest]bool
+}
+
+// Export writes to path the IDs of all items of blocks with changes, and those of inherited, which
 // may be nil, and returns the file's SHA-256. It takes 15 bytes of disk per ID, and
 // as much again for a temporary file.
 func Export(
 	ctx context.Context, fs vfs.FS, path string, blocks iter.Seq2[*types.Block, error], inherited *Set,
-	otherIDs ...types.IDDigest,
+	changes Changes,
 ) (types.Hash, error) {
-	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited, otherIDs...)
+	return exporter{ctx, fs, defaultIDsPerRun}.exportIDs(path, blocks, inherited, changes)
 }
 
 type exporter struct {
@@ -35,7 +41,7 @@ type exporter struct {
 }
 
 func (e exporter) exportIDs(
-	path string, blocks iter.Seq2[*types.Block, error], inherited *Set, otherIDs ...types.IDDigest,
+	path string, blocks iter.Seq2[*types.Block, error], inherited *Set, changes Changes,
 ) (_ types.Hash, err error) {
 	runsPath := path + ".runs" + recordlog.TemporarySuffix
 	runsFile, err := e.fs.Create(runsPath, vfs.WriteCategoryUnspecified)
@@ -43,7 +49,7 @@ func (e exporter) exportIDs(
 		return types.Hash{}, err
 	}
 	defer func() { err = errors.Join(err, runsFile.Close(), e.fs.Remove(runsPath)) }()
-	runs, err := e.writeRuns(runsFile, blocks, otherIDs)
+	runs, err := e.writeRuns(runsFile, blocks, changes)
 	if err != nil {
 		return types.Hash{}, err
 	}
@@ -71,9 +77,9 @@ func appendSorted(tree *table.TreeWriter, rows []table.Row) {
 	}
 }
 
-// writeRuns stores the IDs of blocks in file, as sets of about idsPerRun, and otherIDs with the last set.
+// writeRuns stores the IDs of blocks in file, as sets of about idsPerRun, and changes.Added with the last set.
 func (e exporter) writeRuns(
-	file vfs.File, blocks iter.Seq2[*types.Block, error], otherIDs []types.IDDigest,
+	file vfs.File, blocks iter.Seq2[*types.Block, error], changes Changes,
 ) (runs []*Set, _ error) {
 	writer := table.NewWriter(file, tableID, e.ctx.Err)
 	var rows []table.Row
@@ -87,15 +93,16 @@ func (e exporter) writeRuns(
 			return nil, err
 		}
 		for item := range block.Items() {
-			if item.Outcome == types.OutcomeSecondaryIDUnused {
+			digest := item.Digest()
+			if item.Outcome == types.OutcomeSecondaryIDUnused || changes.Omitted[digest] {
 				continue
 			}
-			if rows = append(rows, newRow(item.Digest())); len(rows) >= e.idsPerRun {
+			if rows = append(rows, newRow(digest)); len(rows) >= e.idsPerRun {
 				writeRun()
 			}
 		}
 	}
-	for _, digest := range otherIDs {
+	for _, digest := range changes.Added {
 		rows = append(rows, newRow(digest))
 	}
 	writeRun()

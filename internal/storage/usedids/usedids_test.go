@@ -35,8 +35,8 @@ func generateBlocks(first, end int) iter.Seq2[*types.Block, error] {
 func TestExportDependsOnlyOnTheIDsAndFindsExactlyThose(t *testing.T) {
 	const idCount, goldenHash = 2000, "816fc4b98e904e1efb8a5c8ff37a5979d92e75ec9563906e26d81750d1b49834"
 	fs := vfs.NewMem()
-	inherited := testnet.Must(Open(fs, "first", testnet.Must(Export(t.Context(), fs, "first", generateBlocks(0, 900), nil))))
-	hash := testnet.Must(exporter{t.Context(), fs, 300}.exportIDs("second", generateBlocks(800, idCount), inherited))
+	inherited := testnet.Must(Open(fs, "first", testnet.Must(Export(t.Context(), fs, "first", generateBlocks(0, 900), nil, Changes{}))))
+	hash := testnet.Must(exporter{t.Context(), fs, 300}.exportIDs("second", generateBlocks(800, idCount), inherited, Changes{}))
 	if direct := testnet.Must(Export(t.Context(), fs, "direct", generateBlocks(0, idCount), nil)); hash != direct || hash.String() != goldenHash {
 		t.Fatalf("exports have hashes %v and %v, expected %s", hash, direct, goldenHash)
 	}

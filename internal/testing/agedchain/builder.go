@@ -47,7 +47,7 @@ func NewBuilderInMemory(config testnet.Config) *Builder {
 func (b *Builder) StoreBlock(batches ...[]byte) *ledger.Finalized {
 	finalized := b.AppendBlock(batches...)
 	outcomes := finalized.Block.Results.Outcomes
-	if index := slices.IndexFunc(outcomes, func(outcome types.Outcome) bool { return outcome != types.OutcomeSettled }); index >= 0 {
+	if index := slices.IndexFunc(outcomes, func(outcome types.Outcome) bool { return !outcome.IsApplied() }); index >= 0 {
 		b.Err = cmp.Or(b.Err, fmt.Errorf("item %d of block %d has outcome %v", index, b.Tip.Header.Height, outcomes[index]))
 	}
 	var changes []types.Validator
