@@ -84,8 +84,9 @@ func TestSuccessorRepaysTheOpenPaymentsThatSettledAndEndsTheOthers(t *testing.T)
 	for range 2 {
 		apitest.AssertEqual(t, "error", runRepayCommand(t, node, "successor --key payer.key"), nil)
 	}
+	// startSuccessor puts all funds of a member into its account 0.
 	balance := testnet.Must(node.Client.GetBalance(t.Context(), testnet.NewAccount(4, 0)))
-	apitest.AssertEqual(t, "balance of the payer", balance.Balance, types.FormatAmount(testnet.DefaultBalance-7_050_001, genesis.Decimals))
+	apitest.AssertEqual(t, "balance of the payer", balance.Balance, types.FormatAmount(genesis.Members[4].Balance-7_050_001, genesis.Decimals))
 }
 
 // The home has block 2, which accepts a hold, but no certificate of it.

@@ -37,7 +37,7 @@ func TestExportDependsOnlyOnTheIDsAndFindsExactlyThose(t *testing.T) {
 	fs := vfs.NewMem()
 	inherited := testnet.Must(Open(fs, "first", testnet.Must(Export(t.Context(), fs, "first", generateBlocks(0, 900), nil, Changes{}))))
 	hash := testnet.Must(exporter{t.Context(), fs, 300}.exportIDs("second", generateBlocks(800, idCount), inherited, Changes{}))
-	if direct := testnet.Must(Export(t.Context(), fs, "direct", generateBlocks(0, idCount), nil)); hash != direct || hash.String() != goldenHash {
+	if direct := testnet.Must(Export(t.Context(), fs, "direct", generateBlocks(0, idCount), nil, Changes{})); hash != direct || hash.String() != goldenHash {
 		t.Fatalf("exports have hashes %v and %v, expected %s", hash, direct, goldenHash)
 	}
 	var ids []types.IDDigest
@@ -51,7 +51,7 @@ func TestExportDependsOnlyOnTheIDsAndFindsExactlyThose(t *testing.T) {
 	if _, err := Open(fs, "first", hash); err == nil {
 		t.Fatal("Open accepted a file with another hash")
 	}
-	empty := testnet.Must(Open(fs, "empty", testnet.Must(Export(t.Context(), fs, "empty", generateBlocks(0, 0), nil))))
+	empty := testnet.Must(Open(fs, "empty", testnet.Must(Export(t.Context(), fs, "empty", generateBlocks(0, 0), nil, Changes{}))))
 	if used, names := testnet.Must(empty.FindUsed(ids)), testnet.Must(fs.List("")); len(used) != 0 || len(names) != 4 {
 		t.Fatalf("the empty set has %d IDs and the files are %v, expected no ID and no temporary file", len(used), names)
 	}

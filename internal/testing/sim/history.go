@@ -15,8 +15,11 @@ type history struct {
 	// hashes and balances are indexed by height, and each balances[h] like accounts.
 	hashes   []types.Hash
 	balances [][]uint64
-	accounts []types.Account
-	registry *ledger.Registry
+	// reserved is indexed like balances, and follows from openPayments.
+	reserved     [][]uint64
+	openPayments map[types.IDDigest]openPayment
+	accounts     []types.Account
+	registry     *ledger.Registry
 	// turns has the schedule after each block, with that block's view.
 	turns []schedule.Turn
 	sets  map[uint64][]*types.ValidatorSet
@@ -41,8 +44,9 @@ func newHistory(network *testnet.Network) history {
 	balances, registry, err := state.Balances(accounts)
 	return history{
 		hashes: []types.Hash{new(network.Genesis.Header()).Hash()}, balances: [][]uint64{testnet.Must(balances, err)}, accounts: accounts, registry: registry,
-		turns:          []schedule.Turn{{Schedule: schedule.New(network.DrawSeed, registry)}},
-		sets:           map[uint64][]*types.ValidatorSet{0: {registry.Set}},
+		turns:    []schedule.Turn{{Schedule: schedule.New(network.DrawSeed, registry)}},
+		sets:     map[uint64][]*types.ValidatorSet{0: {registry.Set}},
+		reserved: [][]uint64{make([]uint64, len(accounts))}, openPayments: map[types.IDDigest]openPayment{},
 		outcomeHeights: map[types.IDDigest]uint64{}, usedIDs: map[types.IDDigest]bool{}, correctHashes: map[uint64]types.Hash{},
 	}
 }
@@ -123,17 +127,18 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	c.SetFormatVersion(registry.NextVersion())
 	c.liveness.recordFinality()
 	c.recordOutcomes(block)
+	c.recordOpenPayments(block)
 	c.replayEntries(block)
 }
 
 func (c *Cluster) recordOutcomes(block *types.Block) {
-	h, isSettled := &c.history, false
+	h, paymentOutcome := &c.history, types.OutcomeSettled
 	for item := range block.Items() {
 		if item.Kind != types.ItemSecondaryID {
-			isSettled = item.Outcome == types.OutcomeSettled
-		} else if c.Counters["secondary_id"]++; isSettled != (item.Outcome == types.OutcomeSecondaryIDUsed) {
-			c.reportViolation(PropertyExactlyOnce, "secondary ID %q has outcome %v at height %d; transfer settled: %t",
-				item.ID, item.Outcome, block.Header.Height, isSettled)
+			paymentOutcome = item.Outcome
+		} else if c.Counters["secondary_id"]++; item.Outcome != paymentOutcome.GetSecondaryOutcome() {
+			c.reportViolation(PropertyExactlyOnce, "secondary ID %q has outcome %v at height %d, and its payment has %v",
+				item.ID, item.Outcome, block.Header.Height, paymentOutcome)
 		}
 		if item.Outcome == types.OutcomeSecondaryIDUnused {
 			continue
@@ -150,7 +155,16 @@ func (c *Cluster) recordOutcomes(block *types.Block) {
 func (c *Cluster) replayEntries(block *types.Block) {
 	h := &c.history
 	balances := slices.Clone(h.balances[len(h.balances)-1])
+	isGroupCredited := false
 	for entry := range block.Entries() {
+		// A group applies at once, so its credits come first.
+		if entry.IsGrouped && !isGroupCredited {
+			for _, later := range block.Results.Later {
+				if isGroupCredited = true; later.IsGrouped {
+					balances[slices.Index(h.accounts, later.To)] += later.Amount
+				}
+			}
+		}
 		c.Counters["entry_"+string(entry.Kind)]++
 		if index := slices.Index(h.accounts, entry.From); index >= 0 {
 			if balances[index] < entry.Amount {
@@ -158,7 +172,7 @@ func (c *Cluster) replayEntries(block *types.Block) {
 			}
 			balances[index] -= entry.Amount
 		}
-		if index := slices.Index(h.accounts, entry.To); index >= 0 {
+		if index := slices.Index(h.accounts, entry.To); index >= 0 && !entry.IsGrouped {
 			balances[index] += entry.Amount
 		}
 		switch entry.Kind {
@@ -189,6 +203,7 @@ func (c *Cluster) checkTip(p *process, header *types.Header) {
 		c.reportViolation(PropertyAgreement, "%v finalized a conflicting block at height %d", p.host, header.Height)
 		return
 	}
+	c.checkReservedAmounts(p, header.Height)
 	balances, registry, _ := p.replica.Ledger.Balances(h.accounts)
 	if expected := h.balances[header.Height]; registry.Height == header.Height && !slices.Equal(balances, expected) {
 		c.reportViolation(PropertyConservation, "%v has balances %v at height %d, and the entries give %v", p.host, balances, header.Height, expected)

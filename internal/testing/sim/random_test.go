@@ -52,7 +52,7 @@ func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	t.Helper()
 	testName := map[Mode]string{
 		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
-		ModeSparse: "TestRandomSparseFaults", ModeSparseBeyond: "TestRandomSparseForks",
+		ModeSparse: "TestRandomSparseFaults", ModeSparseBeyond: "TestRandomSparseForks", ModeOpenPayments: "TestRandomOpenPayments",
 	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
@@ -114,6 +114,11 @@ func TestRandomFaults(t *testing.T) {
 		"quorum_restored", "former_founder_restored", "disk_confirmed",
 		"permit_majority", "permit_mass_restart", "required_wait", "false_confirmation", "store_slow", "store_down",
 		"store_emptied", "store_rolled_back", "upgrade", "secondary_id", "refused_secondary_id")
+}
+
+func TestRandomOpenPayments(t *testing.T) {
+	runSeeds(t, ModeOpenPayments, 32, "hold_settled", "hold_rejected_by_payee", "hold_timed_out", "queued_transfer_settled",
+		"queued_transfer_canceled", "queued_transfer_timed_out", "gridlock_settlement", "restore", "snapshot_sync")
 }
 
 func TestRandomSparseFaults(t *testing.T) { runSeeds(t, ModeSparse, 6, "cut") }

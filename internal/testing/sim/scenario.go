@@ -25,6 +25,8 @@ const (
 	ModeSparse Mode = "sparse"
 	// ModeSparseBeyond is the same for ModeBeyond.
 	ModeSparseBeyond Mode = "sparse_beyond"
+	// ModeOpenPayments is ModeWithin with holds, queued payments and their resolutions besides transfers.
+	ModeOpenPayments Mode = "open_payments"
 	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
 	ModeResources Mode = "resources"
 )
@@ -49,6 +51,7 @@ type scenario struct {
 	bounds          stakeBounds
 	backups         map[*Host][]Backup
 	hasRegistration bool
+	hasOpenPayments bool
 	// turnover, unless nil, is the only source of new stake.
 	turnover *turnover
 }
@@ -64,7 +67,11 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 	if isSparse {
 		mode = denseMode
 	}
-	s := &scenario{mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
+	hasOpenPayments := mode == ModeOpenPayments
+	if hasOpenPayments {
+		mode = ModeWithin
+	}
+	s := &scenario{hasOpenPayments: hasOpenPayments, mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
 	config := Config{
 		Seed: seed, Trace: trace, Stakes: drawStakes(random), HasVariants: true, HasSecondaryIDs: true,
 		Latency:     drawElement(random, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond, 40*time.Millisecond),
@@ -202,6 +209,9 @@ func (s *scenario) injectFaults() {
 		drawElement(s.random, enabled...)(s, drawElement(s.random, s.Hosts...))
 		if s.SubmitTransfer(); s.drawBool(0.5) {
 			s.submitTimedTransfer(drawElement(s.random, s.Hosts...), s.signRandomTransfers(1, false), waitDeadline)
+		}
+		if s.hasOpenPayments {
+			s.submitOpenPayments()
 		}
 		if s.Elapsed() >= backupAt {
 			backupAt = s.Elapsed() + backupInterval
