@@ -105,19 +105,28 @@ func (c callTimes) timeCall(b *testing.B, name string, call func() error) {
 
 func (w *workload) executeBlock(b *testing.B, l *ledger.Ledger, times callTimes) {
 	b.StopTimer()
+	batches := w.generateBatches(l.Registry().Slot + 1)
+	b.StartTimer()
+	requireSettled(b, executeBatches(b, l, times, batches))
+}
+
+// executeBatches commits a block in the slot after the ledger's.
+func executeBatches(b *testing.B, l *ledger.Ledger, times callTimes, batches [][]byte) *types.Results {
 	slot := l.Registry().Slot + 1
-	batches := w.generateBatches(slot)
 	votes := &types.Votes{Certificates: make([]types.Aggregate, 1)}
 	votes.Certificates[0].Signers = bytes.Repeat([]byte{0xff}, benchmarkMembers/8)
-	b.StartTimer()
 	var execution *ledger.Execution
 	var result *ledger.Result
 	times.timeCall(b, "begin", func() (err error) { execution, err = l.Begin(nil, slot, nil, false); return err })
 	times.timeCall(b, "batches", func() error { return execution.ApplyBatches(batches) })
 	times.timeCall(b, "finish", func() (err error) { result, err = execution.Finish(votes); return err })
 	times.timeCall(b, "finish", func() error { return l.Commit(execution) })
-	for index := range w.transfersPerBlock {
-		if outcome := result.Results.Outcomes[index]; outcome != types.OutcomeSettled {
+	return &result.Results
+}
+
+func requireSettled(b *testing.B, results *types.Results) {
+	for index, outcome := range results.Outcomes {
+		if outcome != types.OutcomeSettled {
 			b.Fatalf("transfer %d has outcome %v", index, outcome)
 		}
 	}

@@ -51,6 +51,8 @@ type Execution struct {
 	leaves [][32]byte
 	// rawItems are those of the current transaction, if it has an extended kind.
 	rawItems []types.RawItem
+	// queuedPayees has those of all prepared batches, so it may have more than the block has paid.
+	queuedPayees []uint32
 	// acceptedCredits wait for the end of the block's items.
 	acceptedCredits []credit
 	// reservedAmount is the sum of the block's new holds.

@@ -31,8 +31,8 @@ const (
 	byPayee
 	// queueAccounts has the accountKey of each account with a queue.
 	queueAccounts
-	// queueHeads has the balance index of each such account, with the slot of its first payment.
-	queueHeads
+	// queueOwners has the balance index of each such account, and then its accountKey.
+	queueOwners
 	// releaseCandidates has the accountKey of at least each account that can pay the head of its queue and is not suspended.
 	releaseCandidates
 	// freeSlots has the free slots below slotCount.
@@ -53,9 +53,9 @@ type openIndex struct {
 	trees [treeCount]*btree.BTreeG[indexEntry]
 	// usage is indexed by member, and may be shorter than the list of members.
 	usage []memberUsage
-	// hasQueue has the keys of queueHeads, for the test that each changed balance needs.
-	hasQueue  sharedBitmap
-	slotCount uint32
+	// headAmounts has, by balance index, the amount of the first payment in each queue. Every credit reads it.
+	headAmounts sharedArray
+	slotCount   uint32
 }
 
 func newOpenIndex() *openIndex {
@@ -68,7 +68,7 @@ func newOpenIndex() *openIndex {
 
 // clone may run concurrently with readers of x: a tree's Copy writes only a field that they do not read.
 func (x *openIndex) clone() *openIndex {
-	child := &openIndex{usage: slices.Clone(x.usage), hasQueue: x.hasQueue.clone(), slotCount: x.slotCount}
+	child := &openIndex{usage: slices.Clone(x.usage), headAmounts: x.headAmounts.clone(), slotCount: x.slotCount}
 	for tree := range x.trees {
 		child.trees[tree] = x.trees[tree].Copy()
 	}
@@ -89,8 +89,8 @@ func newListStart(kind types.ItemKind, account accountKey) indexEntry {
 	return newListEntry(kind, account, math.MaxUint8, 0)
 }
 
-// isInList reports whether a key of byPayer or byPayee has the kind and account of other.
-func (e indexEntry) isInList(other indexEntry) bool { return e.high>>8 == other.high>>8 }
+// getAccount returns the account of a key from newListEntry.
+func (e indexEntry) getAccount() accountKey { return accountKey(e.high << 8 >> 16) }
 
 func (r *openRecord) buildEntry(tree int) (entry indexEntry) {
 	switch tree {
@@ -123,9 +123,9 @@ func (x *openIndex) findSlot(digest *types.IDDigest) (slot uint32, exists bool) 
 
 // findHead returns the entry in byPayer of the first payment in the queue of account.
 func (x *openIndex) findHead(account accountKey) (indexEntry, bool) {
-	start := newListStart(types.ItemQueued, account)
-	head, exists := x.findFirst(byPayer, start)
-	return head, exists && head.isInList(start)
+	// No other kind follows the queued payments.
+	head, exists := x.findFirst(byPayer, newListStart(types.ItemQueued, account))
+	return head, exists && head.getAccount() == account
 }
 
 func (x *openIndex) countRecords() int { return x.trees[byDigest].Len() }
@@ -147,7 +147,7 @@ func (x *openIndex) countRecord(record *openRecord, change int32) {
 }
 
 // addRecord gives record the lowest free slot.
-func (x *openIndex) addRecord(record *openRecord, registry *Registry) {
+func (x *openIndex) addRecord(record *openRecord) {
 	if free, exists := x.trees[freeSlots].PopMin(); exists {
 		record.slot = uint32(free.high)
 	} else {
@@ -156,12 +156,10 @@ func (x *openIndex) addRecord(record *openRecord, registry *Registry) {
 	for tree := range recordTreeCount {
 		x.trees[tree].Set(record.buildEntry(tree))
 	}
-	if x.countRecord(record, 1); record.kind == types.ItemQueued {
-		x.updateQueue(record.payer, registry)
-	}
+	x.countRecord(record, 1)
 }
 
-func (x *openIndex) removeRecord(record *openRecord, registry *Registry) {
+func (x *openIndex) removeRecord(record *openRecord) {
 	for tree := range recordTreeCount {
 		x.trees[tree].Delete(record.buildEntry(tree))
 	}
@@ -169,33 +167,33 @@ func (x *openIndex) removeRecord(record *openRecord, registry *Registry) {
 		x.trees[freeSlots].Clear()
 		x.slotCount = 0
 	}
-	if x.countRecord(record, -1); record.kind == types.ItemQueued {
-		x.updateQueue(record.payer, registry)
-	}
+	x.countRecord(record, -1)
 }
 
-// updateQueue records the head of the queue of account. A new head makes the account a candidate for release.
-func (x *openIndex) updateQueue(account accountKey, registry *Registry) {
-	balanceIndex, usage := registry.getBalanceIndex(account), &x.usage[account.getMemberIndex()]
-	accountEntry, headEntry := indexEntry{high: uint64(account)}, indexEntry{high: uint64(balanceIndex)}
-	head, exists := x.findHead(account)
-	if !exists {
-		x.trees[queueHeads].Delete(headEntry)
-		x.trees[queueAccounts].Delete(accountEntry)
-		x.hasQueue.setBit(balanceIndex, false)
-		usage.queueCount--
+// updateQueue follows a change of the queue of account, which view has. A lower head makes the account a candidate for release.
+func (x *openIndex) updateQueue(account accountKey, balanceIndex uint32, view *stateView) {
+	var amount uint64
+	if head, exists := x.findHead(account); exists {
+		amount = view.readRecord(head.slot).amount
+	}
+	previousAmount, usage := x.headAmounts.getValue(balanceIndex), &x.usage[account.getMemberIndex()]
+	accountEntry, ownerEntry := indexEntry{high: uint64(account)}, indexEntry{high: uint64(balanceIndex), low: uint64(account)}
+	switch {
+	case amount == previousAmount:
 		return
-	}
-	headEntry.slot = head.slot
-	previous, hadQueue := x.trees[queueHeads].Set(headEntry)
-	if !hadQueue {
+	case amount == 0:
+		x.trees[queueAccounts].Delete(accountEntry)
+		x.trees[queueOwners].Delete(ownerEntry)
+		usage.queueCount--
+	case previousAmount == 0:
 		x.trees[queueAccounts].Set(accountEntry)
-		x.hasQueue.setBit(balanceIndex, true)
+		x.trees[queueOwners].Set(ownerEntry)
 		usage.queueCount++
-	}
-	if !hadQueue || previous != headEntry {
+		fallthrough
+	case amount < previousAmount:
 		x.trees[releaseCandidates].Set(accountEntry)
 	}
+	x.headAmounts.setValue(balanceIndex, amount)
 }
 
 // buildOpenIndex derives the index from the verified pages of a state.
@@ -229,8 +227,8 @@ func buildOpenIndex(table *balanceTable, registry *Registry) *openIndex {
 	})
 	slices.Sort(queues)
 	for _, account := range slices.Compact(queues) {
-		x.updateQueue(account, registry)
-		if head, _ := x.findHead(account); view.readRecord(head.slot).amount > view.getValue(registry.getBalanceIndex(account)) {
+		balanceIndex := registry.getBalanceIndex(account)
+		if x.updateQueue(account, balanceIndex, &view); x.headAmounts.getValue(balanceIndex) > view.getValue(balanceIndex) {
 			x.trees[releaseCandidates].Delete(indexEntry{high: uint64(account)})
 		}
 	}

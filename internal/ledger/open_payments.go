@@ -100,7 +100,7 @@ func (e *Execution) executeOpeningItem(item *extendedItem, a *allowance) types.O
 
 // hasPrecedingPayment reports whether the queue of the item's account has a payment with at least its priority.
 func (e *Execution) hasPrecedingPayment(item *extendedItem) bool {
-	if !e.state.open.hasQueue.hasBit(item.fromIndex) {
+	if e.state.open.headAmounts.getValue(item.fromIndex) == 0 {
 		return false
 	}
 	head, _ := e.state.open.findHead(item.from)
@@ -116,7 +116,7 @@ func (e *Execution) openPayment(item *extendedItem, a *allowance) {
 		record.keyPrefix = getKeyPrefix(item.raw.Key)
 		record.hourCount = uint8(countHours(record.deadline.Time()) - countHours(e.blockTime))
 	}
-	e.editOpenIndex().addRecord(&record, e.state.registry)
+	e.editOpenIndex().addRecord(&record)
 	if e.applyRecord(&record, 1); item.kind == types.ItemHold {
 		e.reservedAmount += item.amount
 	}
@@ -124,16 +124,18 @@ func (e *Execution) openPayment(item *extendedItem, a *allowance) {
 
 func getKeyPrefix(key *types.PublicKey) uint64 { return binary.BigEndian.Uint64(key[:]) }
 
-// applyRecord writes record and reserves the amount of a hold if sign is 1, and undoes both if it is -1.
+// applyRecord writes record and reserves the amount of a hold if sign is 1, and undoes both if it is -1. It follows the change of the index.
 func (e *Execution) applyRecord(record *openRecord, sign int64) {
 	e.overlay.addRecordDelta(record, sign)
 	e.countEvent(record.payer, record.payee)
-	if record.kind == types.ItemHold {
-		balanceIndex := e.state.registry.getBalanceIndex(record.payer)
-		reservedIndex, _ := stateproof.FindReservedIndex(balanceIndex)
-		e.overlay.addDelta(balanceIndex, -record.amount*uint64(sign))
-		e.overlay.addDelta(reservedIndex, record.amount*uint64(sign))
+	balanceIndex := e.state.registry.getBalanceIndex(record.payer)
+	if record.kind == types.ItemQueued {
+		e.state.open.updateQueue(record.payer, balanceIndex, &e.view)
+		return
 	}
+	reservedIndex, _ := stateproof.FindReservedIndex(balanceIndex)
+	e.overlay.addDelta(balanceIndex, -record.amount*uint64(sign))
+	e.overlay.addDelta(reservedIndex, record.amount*uint64(sign))
 }
 
 // countEvent counts a first outcome of an open payment, a later outcome or a message, once for each side.
@@ -145,15 +147,16 @@ func (e *Execution) countEvent(from, to accountKey) {
 // closePayment gives record its later outcome. A settlement only debits the payer: creditPayee must follow.
 func (e *Execution) closePayment(record *openRecord, later types.LaterOutcome) {
 	registry := e.state.registry
-	e.editOpenIndex().removeRecord(record, registry)
+	e.editOpenIndex().removeRecord(record)
 	e.applyRecord(record, -1)
 	later.OpenPayment = record.describePayment(registry)
 	e.results.Later = append(e.results.Later, later)
+	payerIndex := registry.getBalanceIndex(record.payer)
 	if later.Outcome != types.OutcomeSettled {
 		e.refundSpending(record)
+		e.markCredited(payerIndex)
 		return
 	}
-	payerIndex := registry.getBalanceIndex(record.payer)
 	e.overlay.addDelta(payerIndex, -record.amount)
 	e.overlay.countEntry(payerIndex)
 }
@@ -171,6 +174,7 @@ func (e *Execution) describeCredit(record *openRecord) credit {
 func (e *Execution) creditPayee(c credit) {
 	e.overlay.addDelta(c.balanceIndex, c.amount)
 	e.overlay.countEntry(c.balanceIndex)
+	e.markCredited(c.balanceIndex)
 }
 
 // refundSpending returns the amount of a payment that has not settled to the daily limit that has counted it.
@@ -239,8 +243,8 @@ func (e *Execution) finishOpenPayments() {
 	for _, accepted := range e.acceptedCredits {
 		e.creditPayee(accepted)
 	}
-	if e.state.open.trees[queueHeads].Len() > 0 {
-		e.markCreditedAccounts()
+	if e.state.open.trees[queueAccounts].Len() > 0 {
+		e.markQueuedPayees()
 		if !e.lacksStake {
 			e.releaseQueues()
 			e.resolveGridlock()

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 
+	"marlowe.example/marrow/internal/base/cacheline"
 	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/types"
 )
@@ -105,6 +106,15 @@ func (s *stateView) getValue(index uint32) uint64 {
 		value += layer.getDelta(index)
 	}
 	return value
+}
+
+// appendAddresses appends the memory that getValue or readRecord reads first for index.
+func (s *stateView) appendAddresses(addresses cacheline.Addresses, index uint32) cacheline.Addresses {
+	addresses = cacheline.Append(addresses, s.table.locateBalance(index))
+	for _, layer := range s.layers {
+		addresses = layer.deltaOffsets.appendSlotAddresses(addresses, hashBalanceIndex(index))
+	}
+	return addresses
 }
 
 func (s *stateView) readRecord(slot uint32) openRecord {

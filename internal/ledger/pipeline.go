@@ -20,7 +20,7 @@ const (
 
 func (e *Execution) describeAncestry() ancestry {
 	return ancestry{
-		rules: e.rules, registry: e.base.registry, ids: e.ledger.ids,
+		rules: e.rules, registry: e.base.registry, ids: e.ledger.ids, open: e.base.open,
 		stateView: stateView{table: e.ledger.balances, layers: e.layers}, forgottenHeight: e.state.ids.forgottenHeight,
 	}
 }
@@ -79,6 +79,7 @@ type preparedTransaction struct {
 func (e *Execution) iterateTransactions(p *preparedBatch) iter.Seq[preparedTransaction] {
 	return func(yield func(preparedTransaction) bool) {
 		defer e.flushLeaves()
+		e.queuedPayees = append(e.queuedPayees, p.queuedPayees...)
 		items, prefetchedCount := p.items, 0
 		for index := range p.transactions {
 			transaction := preparedTransaction{raw: &p.transactions[index]}

@@ -56,6 +56,7 @@ type ancestry struct {
 	// The view has the values before the block.
 	stateView
 	ids             *idIndex
+	open            *openIndex
 	forgottenHeight uint64
 }
 
@@ -68,6 +69,7 @@ type preparedBatch struct {
 	// memberIndexes has the signing member of each transaction in the parent's registry, or unknownMember.
 	memberIndexes []int32
 	items         []preparedItem
+	queuedPayees  []uint32
 
 	// The remaining fields are buffers.
 	lookups              []memberLookup
@@ -82,6 +84,7 @@ var preparedBatchPool = sync.Pool{New: func() any { return new(preparedBatch) }}
 func (a *ancestry) prepareBatch(batch *Batch) *preparedBatch {
 	p := preparedBatchPool.Get().(*preparedBatch)
 	p.Batch, p.transactions, p.memberIndexes, p.items = batch, p.transactions[:0], p.memberIndexes[:0], p.items[:0]
+	p.queuedPayees = p.queuedPayees[:0]
 	summary := batch.summary.Load()
 	batch.Hash()
 	if p.err = p.parseTransactions(summary != nil); p.err != nil {
@@ -93,6 +96,7 @@ func (a *ancestry) prepareBatch(batch *Batch) *preparedBatch {
 		p.setDigests(firstItem, summary)
 		p.resolveAccounts(a.registry, firstTransaction, firstItem)
 		p.readAncestors(a, p.items[firstItem:])
+		p.appendQueuedPayees(a.open, p.items[firstItem:])
 	}
 	return p
 }

@@ -4,8 +4,17 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/internal/format/stateproof"
 	"marlowe.example/marrow/internal/ledger/gridlock"
 	"marlowe.example/marrow/types"
+)
+
+const (
+	// prefetchPrefixes is the number of prefixes whose cache misses are overlapped.
+	prefetchPrefixes = 16
+	// maxScannedEntries is the number of a queue's further payments from which a search for the next queue is faster than a scan.
+	maxScannedEntries = 2 * treeDegree
 )
 
 // queuePrefix is the start of one account's queue.
@@ -25,7 +34,11 @@ func (e *Execution) resolveGridlock() {
 	// The account at position 0 stands for all payees without a prefix.
 	accounts := make([]gridlock.Account, len(prefixes)+1)
 	payments := make([]gridlock.Payment, 0, min(e.rules.MaxGridlockPayments, e.state.open.countRecords()))
+	var addresses cacheline.Addresses
 	for position, prefix := range prefixes {
+		if position%prefetchPrefixes == 0 {
+			addresses = e.prefetchPrefixes(addresses, prefixes[position:min(position+prefetchPrefixes, len(prefixes))])
+		}
 		start := len(payments)
 		for _, slot := range prefix.slots {
 			record := e.view.readRecord(slot)
@@ -36,22 +49,33 @@ func (e *Execution) resolveGridlock() {
 		}
 		accounts[position+1] = gridlock.Account{Balance: e.view.getValue(registry.getBalanceIndex(prefix.account)), Queue: payments[start:]}
 	}
-	var changedIndexes []uint32
+	var payerIndexes []uint32
 	for position, settledCount := range gridlock.Resolve(accounts)[1:] {
 		for _, slot := range prefixes[position].slots[:settledCount] {
 			record := e.view.readRecord(slot)
 			e.settleQueuedPayment(&record, true)
-			changedIndexes = append(changedIndexes, registry.getBalanceIndex(record.payer), registry.getBalanceIndex(record.payee))
+			payerIndexes = append(payerIndexes, registry.getBalanceIndex(record.payer))
 		}
 	}
-	for _, index := range changedIndexes {
+	for _, index := range payerIndexes {
 		assert.That(e.view.getValue(index) <= e.ledger.supply, "gridlock resolution in block %d overdraws balance %d", e.state.height, index)
-		e.markCredited(index)
 	}
 }
 
+// prefetchPrefixes loads the balances and records of prefixes, and returns the buffer addresses.
+func (e *Execution) prefetchPrefixes(addresses cacheline.Addresses, prefixes []queuePrefix) cacheline.Addresses {
+	for _, prefix := range prefixes {
+		addresses = e.view.appendAddresses(addresses, e.state.registry.getBalanceIndex(prefix.account))
+		for _, slot := range prefix.slots {
+			index := getRecordIndex(slot)
+			addresses = cacheline.Append(e.view.appendAddresses(addresses, index), e.view.table.locateBalance(index+stateproof.ValuesPerRecord-1))
+		}
+	}
+	return addresses.Prefetch()
+}
+
 // selectPrefixes divides Rules.MaxGridlockPayments among the members that have queues and are not suspended.
-func (e *Execution) selectPrefixes() (prefixes []queuePrefix) {
+func (e *Execution) selectPrefixes() []queuePrefix {
 	x := e.state.open
 	demands := make([]int, len(x.usage))
 	for memberIndex, usage := range x.usage {
@@ -60,7 +84,7 @@ func (e *Execution) selectPrefixes() (prefixes []queuePrefix) {
 		}
 	}
 	share, firstRank := computeEqualShare(demands, e.rules.MaxGridlockPayments), 0
-	slots := make([]uint32, 0, min(e.rules.MaxGridlockPayments, x.countRecords()))
+	selection := prefixSelection{slots: make([]uint32, 0, min(e.rules.MaxGridlockPayments, x.countRecords()))}
 	for memberIndex, demand := range demands {
 		queueCount := int(x.usage[memberIndex].queueCount)
 		// A member whose payments exceed its share divides it among its queues. If there are more queues than that, they take turns.
@@ -68,27 +92,41 @@ func (e *Execution) selectPrefixes() (prefixes []queuePrefix) {
 		if demand > share {
 			maxLength, firstOffset = share/selectedCount, int(e.state.height*uint64(selectedCount)%uint64(queueCount))
 		}
-		for offset := range selectedCount {
-			entry, _ := x.trees[queueAccounts].GetAt(firstRank + (firstOffset+offset)%queueCount)
-			start := len(slots)
-			slots = x.appendQueueSlots(slots, accountKey(entry.high), maxLength)
-			prefixes = append(prefixes, queuePrefix{account: accountKey(entry.high), slots: slots[start:]})
-		}
+		wrappedCount := max(firstOffset+selectedCount-queueCount, 0)
+		selection.addQueues(x, firstRank, wrappedCount, maxLength)
+		selection.addQueues(x, firstRank+firstOffset, selectedCount-wrappedCount, maxLength)
 		firstRank += queueCount
 	}
-	return prefixes
+	return selection.prefixes
 }
 
-// appendQueueSlots appends the slots of the first maxLength payments in the queue of account.
-func (x *openIndex) appendQueueSlots(slots []uint32, account accountKey, maxLength int) []uint32 {
-	start, end := newListStart(types.ItemQueued, account), len(slots)+maxLength
-	x.trees[byPayer].Ascend(start, func(entry indexEntry) bool {
-		if entry.isInList(start) {
-			slots = append(slots, entry.slot)
-		}
-		return entry.isInList(start) && len(slots) < end
-	})
-	return slots
+// prefixSelection has prefixes by ascending account. Their slots are parts of slots, which never grows beyond its capacity.
+type prefixSelection struct {
+	prefixes []queuePrefix
+	slots    []uint32
+}
+
+// addQueues adds the first maxLength payments of each of queueCount queues, from that at firstRank in queueAccounts on.
+func (s *prefixSelection) addQueues(x *openIndex, firstRank, queueCount, maxLength int) {
+	first, _ := x.trees[queueAccounts].GetAt(firstRank)
+	account, endCount := accountKey(first.high), len(s.prefixes)+queueCount
+	for ; len(s.prefixes) < endCount; account++ {
+		scannedCount := 0
+		x.trees[byPayer].Ascend(newListStart(types.ItemQueued, account), func(entry indexEntry) bool {
+			if scannedCount == 0 || entry.getAccount() != account {
+				if len(s.prefixes) == endCount {
+					return false
+				}
+				account, scannedCount = entry.getAccount(), 0
+				s.prefixes = append(s.prefixes, queuePrefix{account: account})
+			}
+			if scannedCount++; scannedCount <= maxLength {
+				s.slots = append(s.slots, entry.slot)
+				s.prefixes[len(s.prefixes)-1].slots = s.slots[len(s.slots)-scannedCount:]
+			}
+			return scannedCount < maxLength+maxScannedEntries
+		})
+	}
 }
 
 // computeEqualShare returns the largest share, up to capacity, for which the demands that are cut to it sum to at most capacity.

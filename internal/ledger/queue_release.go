@@ -1,26 +1,52 @@
 package ledger
 
-import "marlowe.example/marrow/types"
+import (
+	"slices"
 
-// markCreditedAccounts calls markCredited for each balance that the block may have raised so far.
-func (e *Execution) markCreditedAccounts() {
-	deltas, hasQueue := e.overlay.deltas, e.state.open.hasQueue
-	for position := range deltas.countRecords() {
-		// A difference above the supply is a debit.
-		if index, delta := deltas.getRecord(position); hasQueue.hasBit(index) && delta-1 < e.ledger.supply {
+	"marlowe.example/marrow/internal/base/cacheline"
+	"marlowe.example/marrow/types"
+)
+
+// appendQueuedPayees appends the balance indexes of the payees of items that had a queue before the block.
+// An account with a newer queue is a candidate for release anyway.
+func (p *preparedBatch) appendQueuedPayees(x *openIndex, items []preparedItem) {
+	if x.trees[queueAccounts].Len() == 0 {
+		return
+	}
+	for index := range items {
+		if amount := x.headAmounts.locateValue(items[index].toIndex); amount != nil {
+			p.addresses = cacheline.Append(p.addresses, amount)
+		}
+	}
+	p.addresses = p.addresses.Prefetch()
+	for index := range items {
+		if toIndex := items[index].toIndex; x.headAmounts.getValue(toIndex) != 0 {
+			p.queuedPayees = append(p.queuedPayees, toIndex)
+		}
+	}
+}
+
+// markQueuedPayees calls markCredited for each account with a queue that the block's items may have paid.
+func (e *Execution) markQueuedPayees() {
+	var addresses cacheline.Addresses
+	slices.Sort(e.queuedPayees)
+	for indexes := range slices.Chunk(slices.Compact(e.queuedPayees), prefetchItems) {
+		for _, index := range indexes {
+			addresses = cacheline.Append(e.view.appendAddresses(addresses, index), e.state.open.headAmounts.locateValue(index))
+		}
+		addresses = addresses.Prefetch()
+		for _, index := range indexes {
 			e.markCredited(index)
 		}
 	}
 }
 
-// markCredited makes the account at balanceIndex a candidate for release if it can pay the head of its queue.
+// markCredited must follow each rise of the balance at balanceIndex. It makes the account a candidate for
+// release if it can pay the head of its queue.
 func (e *Execution) markCredited(balanceIndex uint32) {
-	if !e.state.open.hasQueue.hasBit(balanceIndex) {
-		return
-	}
-	entry, _ := e.state.open.trees[queueHeads].Get(indexEntry{high: uint64(balanceIndex)})
-	if head := e.view.readRecord(entry.slot); head.amount <= e.view.getValue(balanceIndex) {
-		e.editOpenIndex().trees[releaseCandidates].Set(indexEntry{high: uint64(head.payer)})
+	if amount := e.state.open.headAmounts.getValue(balanceIndex); amount != 0 && amount <= e.view.getValue(balanceIndex) {
+		owner, _ := e.state.open.findFirst(queueOwners, indexEntry{high: uint64(balanceIndex)})
+		e.editOpenIndex().trees[releaseCandidates].Set(indexEntry{high: owner.low})
 	}
 }
 
@@ -65,7 +91,6 @@ func (e *Execution) releaseQueues() {
 			e.closePayment(&head, types.LaterOutcome{Outcome: types.OutcomeTimedOut})
 		} else {
 			e.settleQueuedPayment(&head, false)
-			e.markCredited(registry.getBalanceIndex(head.payee))
 		}
 		nextMember, releasedCount = account.getMemberIndex()+1, releasedCount+1
 	}
