@@ -56,7 +56,7 @@ func TestAllIDsReturnFromTheArchiveOnceTheyAreKept(t *testing.T) {
 func TestInheritedIDsAreUsedAtHeight0(t *testing.T) {
 	t.Parallel()
 	fs, predecessor := vfs.NewMem(), generateChain(t, 1, 1)[0]
-	hash := testnet.Must(usedids.Export(t.Context(), fs, "ids", func(yield func(*types.Block, error) bool) { yield(predecessor.Block, nil) }, nil))
+	hash := testnet.Must(usedids.Export(t.Context(), fs, "ids", func(yield func(*types.Block, error) bool) { yield(predecessor.Block, nil) }, nil, usedids.Changes{}))
 	x := openIndex(t, fs, new(fakeStore), Options{InheritedIDs: testnet.Must(usedids.Open(fs, "ids", hash))})
 	heights, err := x.FindUsedHeights([]types.IDDigest{predecessor.Result.IDs[0], types.NewIDDigest("acme", "new")})
 	if expected := []uint64{0, 1}; err != nil || !slices.Equal(heights, expected) {
