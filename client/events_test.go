@@ -146,7 +146,11 @@ func TestOmittedEventIsDetected(t *testing.T) {
 		network.FinalizeBlock()
 	}
 	checkOmissions(first.CountedCursor)
+}
 
+func TestLastPageOfEventsIsProvenComplete(t *testing.T) {
+	network := startOpenNetwork(t)
+	first := testnet.Must(network.node.Client.ListEvents(t.Context(), client.EventQuery{Member: payee, Limit: 1})).Entries[0]
 	query := client.EventQuery{Member: payee, Cursor: first.CountedCursor, ProvesCompleteness: true}
 	_, err := network.newClient(routingTransport{"/v1/events": editJSON(func(l *client.EntryList) { l.Entries = l.Entries[1:] })}).ListEvents(t.Context(), query)
 	checkInvalidResponse(t, "page", err)
