@@ -37,15 +37,22 @@ func groupUnprovenByHeight(entries []Entry, positions []itemPosition) map[uint64
 
 // locateInDenseBlocks applies locateInBlock to each dense block, which saves one lookup per payer.
 // A node serves few block downloads at once, so they are sequential.
-func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, positions []itemPosition) error {
+func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, positions []itemPosition, scope *entryScope) error {
 	for height, indexes := range groupUnprovenByHeight(entries, positions) {
-		if len(indexes) < minDenseEntries {
+		// Every node that has extended kinds serves item proofs, which are smaller unless details need a proof too.
+		entryCount := 0
+		for _, index := range indexes {
+			if entries[index].ItemKind == 0 || needsExcerpt(&entries[index], scope) {
+				entryCount++
+			}
+		}
+		if entryCount < minDenseEntries {
 			continue
 		}
 		err := c.retry(ctx, func(current *attempt) error {
 			current.minHeight = height
 			header, err := c.fetchSharedHeader(ctx, current, height)
-			if err != nil || !isDense(header, len(indexes)) {
+			if err != nil || !isDense(header, entryCount) {
 				return err
 			}
 			return c.locateInBlock(ctx, current, entries, indexes, positions)

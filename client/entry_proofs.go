@@ -102,7 +102,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 func (c *Client) verifyAscendingEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
 	// The height of a position is 0 until its entry is proven.
 	positions := make([]itemPosition, len(entries))
-	if err := c.locateInDenseBlocks(ctx, entries, positions); err != nil {
+	if err := c.locateInDenseBlocks(ctx, entries, positions, scope); err != nil {
 		return err
 	}
 	excerptIndexes := groupExcerptEntries(entries, positions, scope)
