@@ -94,6 +94,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendArchiveNodeGauges(status)
 	sink.sendDiagnosisMetrics(status)
 	sink.sendFencingGauges(status.Fencing)
+	c.server.sendOpenPaymentMetrics(sink, status.NodeID)
 	sink.sendGauge("fork_reported", "1 if the node has a fork report.", convertBool(c.server.config.Node.GetForkReport() != nil))
 	sink.sendGauge("api_certificate_remaining_seconds", "Time until the API's certificate expires, or +Inf without TLS.",
 		MeasureCertificateValidity(c.server.config.TLS))

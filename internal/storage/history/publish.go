@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -51,6 +52,7 @@ type publishedBlocks struct {
 	height          uint64
 	// heightChanged, if not nil, is closed by the next Publish.
 	heightChanged chan struct{}
+	laterCounts   OutcomeCounts
 }
 
 // advance moves indexed, unless it is nil, to the recent blocks, and returns the
@@ -87,11 +89,24 @@ func (x *indexer) Publish(finalized *ledger.Finalized) {
 	defer p.mutex.Unlock()
 	p.pending.push(finalized, minPendingBlocks, maxPendingBlocks, p.limits.pendingBytes)
 	p.height = max(p.height, finalized.Block.Header.Height)
+	for offset := range finalized.Block.Results.Later {
+		p.laterCounts[finalized.Block.Results.Later[offset].Outcome]++
+	}
 	if p.heightChanged != nil {
 		close(p.heightChanged)
 		p.heightChanged = nil
 	}
 	x.wakeTasks()
+}
+
+// OutcomeCounts is indexed by types.Outcome.
+type OutcomeCounts [math.MaxUint8 + 1]uint64
+
+// CountLaterOutcomes returns the counts for the blocks that were published since Open.
+func (x *indexer) CountLaterOutcomes() OutcomeCounts {
+	x.published.mutex.Lock()
+	defer x.published.mutex.Unlock()
+	return x.published.laterCounts
 }
 
 // WaitForHeight returns nil once a block at height or above is finalized.
