@@ -37,7 +37,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Full links and arbitrary messages in tests](full-links-in-tests.md)
 - [Batches on full links](full-links.md)
 - [The history index: purpose-built sorted runs instead of Pebble](history-index.md)
-- [Holds and queues: a design](holds-and-queues.md)
+- [Holds and queues](holds-and-queues.md)
 - [100 million accounts](hundred-million-accounts.md)
 - [An ID index with two reads at any age](id-index-two-reads.md)
 - [IDs that outlive their blocks, and the archive](ids-and-archive.md)

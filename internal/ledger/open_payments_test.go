@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -314,4 +316,26 @@ func TestQueuesGiveThePublishedResultOfProjectUbin(t *testing.T) {
 			f.assertFunds(member, balance, 0)
 		}
 	}
+}
+
+// This is for the race detector: readers use the index of the committed state while the next block clones it.
+func TestReadersSeeOneStateWhileBlocksExecute(t *testing.T) {
+	f := newOpenFixture(t)
+	var readers sync.WaitGroup
+	var isDone atomic.Bool
+	readers.Go(func() {
+		for !isDone.Load() {
+			page := testnet.Must(f.Ledger.ListOpenPayments(ledger.OpenPaymentQuery{Accounts: types.SelectMember("member-0"), Kind: types.ItemHold, Limit: 10}))
+			_, err := f.Ledger.SumSupply()
+			if expected := min(page.Registry.Height, 3); err != nil || uint64(len(page.Payments)) != expected {
+				t.Errorf("block %d has %d holds and the error %v, expected %d", page.Registry.Height, len(page.Payments), err, expected)
+				return
+			}
+		}
+	})
+	for height := range 50 {
+		f.assertItems([]types.Transfer{f.newOpenPayment(types.ItemHold, fmt.Sprint(height), 0, 1, 1, 3)}, reserved)
+	}
+	isDone.Store(true)
+	readers.Wait()
 }
