@@ -93,7 +93,8 @@ func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []
 		if proven.Index != entry.Index {
 			continue
 		}
-		leafIndex, isProven := proven.Index-block.Results.GetEntryIndex(0), false
+		var isProven bool
+		leafIndex := proven.Index - block.Results.GetEntryIndex(0)
 		if proven.IsLater() {
 			later := &block.Results.Later[int(leafIndex)-len(block.Results.Outcomes)]
 			isProven = entry.IsGrouped == later.IsGrouped && isLeafOfEntry(genesis, header, later.HashOutcome(), entry)

@@ -30,7 +30,8 @@ func TestMetricsAndSchemasDescribeOpenPayments(t *testing.T) {
 			`"item_kind":{"enum":["hold","queued_transfer","recall","recall_refusal"],"type":"string"}`,
 		},
 	} {
-		response := testnet.Must(http.Get(node.URL + path))
+		response, err := http.Get(node.URL + path)
+		testnet.Must(0, err)
 		body := string(testnet.Must(io.ReadAll(response.Body)))
 		testnet.Must(0, response.Body.Close())
 		for _, expected := range expectedTexts {
