@@ -19,7 +19,7 @@ type entryScope struct {
 	provesAbsentDetails, includesNotices bool
 	// defersGroupedDebits is set for a statement, which lists them after the credits of their group.
 	defersGroupedDebits bool
-	// openDetails has the hashes of the proven details of open payments, by their leaves.
+	// openDetails has the hashes of the proven details of open payments, by their leaves. It is nil if no later outcome can follow.
 	openDetails map[itemPosition]types.Hash
 	// resumedHeight is that of findResumedHeight.
 	resumedHeight uint64

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -39,6 +40,25 @@ func (c *Client) WatchEvents(ctx context.Context, query EventQuery, handle func(
 	}
 	return c.followVerified(ctx, newEntryScope(query), handle, func(ctx context.Context, handle func(*Event) error) error {
 		return counter.followCounted(ctx, path+query.encodeSelector(), query.Cursor, handle)
+	})
+}
+
+// WatchIncomingHolds is WatchEvents for only the notices of the holds to query's accounts, which are a quarter of the
+// events of two-phase payments. Each is proven, but no count shows that none is missing. An omitted hold times out.
+func (c *Client) WatchIncomingHolds(ctx context.Context, query EventQuery, handle func(*Event) error) error {
+	query.Cursor, _, _ = strings.Cut(query.Cursor, countSeparator)
+	query.includesNotices = true
+	scope := newEntryScope(query)
+	scope.openDetails = nil
+	checkHold := func(event *Event) error {
+		if event.Status != types.StatusReserved || !scope.selector.Matches(event.To) {
+			return fmt.Errorf("event %.48q is not the notice of a hold to %v", event.Cursor, scope.selector)
+		}
+		return nil
+	}
+	return c.followVerified(ctx, scope, handle, func(ctx context.Context, handle func(*Event) error) error {
+		handlers := eventHandlers{apitypes.EventNotice: decodeEvent(prependCheck(checkHold, handle))}
+		return c.followStream(ctx, "/v1/stream/incoming-holds?"+query.encodeSelector(), query.Cursor, handlers)
 	})
 }
 

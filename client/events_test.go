@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -64,6 +65,32 @@ func TestBothSidesGetEveryEventOnceFromAnyCursor(t *testing.T) {
 	}
 	entries := testnet.Must(c.ListEntries(t.Context(), client.EntryQuery{Member: payee})).Entries
 	apitest.AssertEqual(t, "entries", describeEvents(entries), []string{"transfer  plain", "transfer settled accepted"})
+}
+
+func TestStreamOfIncomingHoldsHasNothingElse(t *testing.T) {
+	network := startOpenNetwork(t)
+	outgoing := network.NewOpenPayment(types.ItemHold, "outgoing", 1, 99)
+	outgoing.From, outgoing.To = outgoing.To, outgoing.From
+	network.FinalizeItems(outgoing, network.NewOpenPayment(types.ItemHold, "last", 1, 99))
+	watchHolds := func(c *client.Client, cursor string) (ids []string, err error) {
+		err = c.WatchIncomingHolds(apitest.NewContext(t, apitest.Timeout), client.EventQuery{Member: payee, Cursor: cursor}, func(event *client.Event) error {
+			if ids = append(ids, event.ID); event.ID == "last" {
+				return io.EOF
+			}
+			return nil
+		})
+		return ids, err
+	}
+	ids, _ := watchHolds(network.node.Client, "1:0~1")
+	apitest.AssertEqual(t, "IDs", ids, []string{"rejected", "timed-out", "reserved", "last"})
+	c := network.newClient(routingTransport{"/v1/stream/incoming-holds": requestHook(func(request *http.Request) error {
+		request.URL.Path = "/v1/stream/events"
+		return nil
+	})})
+	for _, cursor := range []string{"2:9", "3"} {
+		_, err := watchHolds(c, cursor)
+		checkInvalidResponse(t, "other notices after "+cursor, err)
+	}
 }
 
 func TestFalseEventIsRefused(t *testing.T) {

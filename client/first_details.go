@@ -25,7 +25,7 @@ func (c *Client) verifyFirstDetails(ctx context.Context, entries []Entry, positi
 	claimsByHeight := map[uint64]detailsByItem{}
 	for index := range entries {
 		entry := &entries[index]
-		if entry.ItemKind == 0 || (entry.Details == "" && !scope.provesAbsentDetails) {
+		if entry.ItemKind == 0 || scope.openDetails == nil || (entry.Details == "" && !scope.provesAbsentDetails) {
 			continue
 		}
 		first, hash := itemPosition{entry.FirstHeight, entry.FirstIndex}, types.HashDetails([]byte(entry.Details))

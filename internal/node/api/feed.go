@@ -30,9 +30,11 @@ const (
 
 // feedRange selects the entries of selection from a position through lastHeight.
 type feedRange struct {
-	selection  history.Selection
-	from       history.Position
-	lastHeight uint64
+	selection history.Selection
+	// hasOnlyIncomingHolds narrows selection to the notices of holds that its accounts receive.
+	hasOnlyIncomingHolds bool
+	from                 history.Position
+	lastHeight           uint64
 	// disputedHeight keeps a chunk that was encoded before a fork from later subscribers.
 	disputedHeight uint64
 }
@@ -49,16 +51,22 @@ type entryStreamInput struct {
 }
 
 func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
-	return s.streamFeed(stream, input, false)
+	return s.streamFeed(stream, input, feedRange{})
 }
 
 func (s *Server) streamEvents(stream *eventStream, input *entryStreamInput) error {
-	return s.streamFeed(stream, input, true)
+	return s.streamFeed(stream, input, feedRange{selection: history.Selection{IncludesNotices: true}})
 }
 
-func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, includesNotices bool) error {
+func (s *Server) streamIncomingHolds(stream *eventStream, input *entryStreamInput) error {
+	selection := history.Selection{IncludesNotices: true, OmitsItemFields: true}
+	return s.streamFeed(stream, input, feedRange{selection: selection, hasOnlyIncomingHolds: true})
+}
+
+// streamFeed completes feed with the accounts and the positions of input.
+func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, feed feedRange) error {
 	selector, selectorErr := s.parseSelector(input.Account)
-	selection := history.Selection{Accounts: selector, IncludesNotices: includesNotices}
+	feed.selection.Accounts = selector
 	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
 	err := cmp.Or(cursorErr, s.describeSelectorError(selectorErr, from))
 	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: math.MaxUint64})
@@ -66,7 +74,8 @@ func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, includ
 		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
 		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
 			var chunk feedChunk
-			if chunk, err = s.readFeedChunk(stream.ctx, feedRange{selection, from, tipHeight, s.config.Node.GetStatus().DisputedHeight}); err == nil {
+			feed.from, feed.lastHeight, feed.disputedHeight = from, tipHeight, s.config.Node.GetStatus().DisputedHeight
+			if chunk, err = s.readFeedChunk(stream.ctx, feed); err == nil {
 				from, err = chunk.next, s.writeFeedChunk(stream, chunk)
 			}
 		} else {
@@ -139,6 +148,9 @@ func (s *Server) encodeFeedChunk(entries feedRange) (feedChunk, error) {
 	for entry, err := range s.addBlockTimes(s.config.History.ScanForward(entries.selection, entries.from, entries.lastHeight)) {
 		if err != nil {
 			return feedChunk{}, err
+		}
+		if entries.hasOnlyIncomingHolds && (entry.Outcome != types.OutcomeReserved || !entries.selection.Accounts.Matches(entry.To)) {
+			continue
 		}
 		if buffer.Len() >= feedChunkBytes {
 			return feedChunk{buffer.Bytes(), history.Position{Height: entry.Height, Index: entry.Index}}, nil

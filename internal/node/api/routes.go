@@ -72,6 +72,8 @@ func (s *Server) registerRoutes() {
 	statementTypes := []reflect.Type{reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]()}
 	registerStream(s, route{p.stream, "stream-entries", "/v1/stream/entries", "Finalized entries as server-sent events"}, s.streamEntries, entryType)
 	registerStream(s, route{p.stream, "stream-events", "/v1/stream/events", "Finalized entries and notices as server-sent events"}, s.streamEvents, entryType)
+	incomingHolds := route{p.stream, "stream-incoming-holds", "/v1/stream/incoming-holds", "Only the notices of the holds that a payee must answer"}
+	registerStream(s, incomingHolds, s.streamIncomingHolds, entryType)
 	finalOutcomes := route{p.stream, "stream-final-outcomes", "/v1/stream/final-outcomes", "The final outcomes of a payer's open payments, with proofs"}
 	registerStream(s, finalOutcomes, s.streamFinalOutcomes, reflect.TypeFor[apitypes.FinalOutcomes](), reflect.TypeFor[apitypes.AtBlock]())
 	registerStream(s, route{p.stream, "stream-votes", "/v1/stream/votes", "Every vote that the node signs or sees, as server-sent events"}, s.streamVotes, reflect.TypeFor[apitypes.VoteEvent]())
