@@ -17,41 +17,48 @@ const detailsLengthBytes = 2
 // kindBytes precede every item.
 const kindBytes = 1
 
-// splitTransfers returns the indexes of transfers in chunks that each fit in a transaction and in the next block.
-func (c *Client) splitTransfers(ctx context.Context, transfers []types.Transfer) (chunks [][]int, err error) {
-	maxItems, maxBytes := types.MaxItemsPerBlock, types.MaxTransactionBytes
+// chunkLimits bound a transaction so that it fits in the next block.
+type chunkLimits struct{ maxItems, maxBytes int }
+
+func (c *Client) fetchChunkLimits(ctx context.Context, transferCount int) (l chunkLimits, _ error) {
+	l = chunkLimits{types.MaxItemsPerBlock, types.MaxTransactionBytes}
 	// One transfer fits in every block.
-	if len(transfers) > 1 {
+	if transferCount > 1 {
 		protocol, err := c.GetProtocol(ctx)
 		if err != nil {
-			return nil, err
+			return l, err
 		}
-		limits := map[string]*int{"max_block_transfers": &maxItems, "max_block_bytes": &maxBytes}
+		limits := map[string]*int{"max_block_transfers": &l.maxItems, "max_block_bytes": &l.maxBytes}
 		for _, parameter := range protocol.Parameters {
 			if limit := limits[parameter.Name]; limit != nil {
 				value, err := strconv.Atoi(parameter.Value)
 				if err != nil {
-					return nil, fmt.Errorf("%w: parameter %s: %w", ErrInvalidResponse, parameter.Name, err)
+					return l, fmt.Errorf("%w: parameter %s: %w", ErrInvalidResponse, parameter.Name, err)
 				}
 				*limit = min(*limit, value)
 			}
 		}
 	}
+	return l, nil
+}
+
+// splitTransfers divides indexes, which are those of transfers, into chunks within the limits.
+func (l chunkLimits) splitTransfers(transfers []types.Transfer, indexes []int) (chunks [][]int) {
 	var item []byte
 	chunkBytes, chunkItems := 0, 0
-	for index := range transfers {
+	for _, index := range indexes {
 		item = transfers[index].AppendItem(item[:0])
 		itemBytes := kindBytes + len(item) + transfers[index].Kind.MeasureTerms() + detailsLengthBytes + len(transfers[index].Details)
 		for _, id := range transfers[index].SecondaryIDs.List() {
 			itemBytes += kindBytes + 1 + len(id)
 		}
 		itemCount := transfers[index].CountItems()
-		if index == 0 || len(chunks[len(chunks)-1]) == types.MaxTransfersPerTransaction ||
-			chunkItems+itemCount > maxItems || chunkBytes+itemBytes > maxBytes {
+		if len(chunks) == 0 || len(chunks[len(chunks)-1]) == types.MaxTransfersPerTransaction ||
+			chunkItems+itemCount > l.maxItems || chunkBytes+itemBytes > l.maxBytes {
 			chunks, chunkBytes, chunkItems = append(chunks, nil), maxEnvelopeBytes, 0
 		}
 		chunkItems += itemCount
 		chunks[len(chunks)-1], chunkBytes = append(chunks[len(chunks)-1], index), chunkBytes+itemBytes
 	}
-	return chunks, nil
+	return chunks
 }

@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +53,20 @@ func (c *Client) ExecuteSigned(ctx context.Context, transaction []byte) ([]Outco
 // SubmitAndWait. onProgress, unless nil, gets the count of finished transfers,
 // one call at a time. key must be safe for concurrent use.
 func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int)) ([]Outcome, error) {
+	return c.paySequences(ctx, key, transfers, onProgress, func(limits chunkLimits) (sequences [][][]int) {
+		indexes := make([]int, len(transfers))
+		for index := range indexes {
+			indexes[index] = index
+		}
+		return slices.Collect(slices.Chunk(limits.splitTransfers(transfers, indexes), 1))
+	})
+}
+
+// paySequences sends the results of buildSequences concurrently, and the chunks of each one after another.
+func (c *Client) paySequences(
+	ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(finishedCount int),
+	buildSequences func(chunkLimits) [][][]int,
+) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index]
@@ -63,7 +78,7 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 		}
 		outcomes[index] = Outcome{ID: transfer.ID, Status: types.StatusUnknown}
 	}
-	chunks, err := c.splitTransfers(ctx, transfers)
+	limits, err := c.fetchChunkLimits(ctx, len(transfers))
 	if err != nil {
 		return outcomes, err
 	}
@@ -71,16 +86,24 @@ func (c *Client) Pay(ctx context.Context, key crypto.Signer, transfers []types.T
 	group.SetLimit(maxConcurrentChunks * maxChunkTransfers / types.MaxTransfersPerTransaction)
 	var progressMutex sync.Mutex
 	finishedCount := 0
-	for _, chunk := range chunks {
+	reportProgress := func(chunk []int) {
+		progressMutex.Lock()
+		defer progressMutex.Unlock()
+		if finishedCount += len(chunk); onProgress != nil {
+			onProgress(finishedCount)
+		}
+	}
+	for _, chunks := range buildSequences(limits) {
 		group.Go(func() error {
-			err := c.payChunk(ctx, key, transfers, outcomes, chunk)
-			if err == nil && onProgress != nil {
-				progressMutex.Lock()
-				defer progressMutex.Unlock()
-				finishedCount += len(chunk)
-				onProgress(finishedCount)
+			for _, chunk := range chunks {
+				if err := c.payChunk(ctx, key, transfers, outcomes, chunk); err != nil {
+					return err
+				}
+				if reportProgress(chunk); len(chunks) > 1 && endsSequence(outcomes, chunk) {
+					break
+				}
 			}
-			return err
+			return nil
 		})
 	}
 	return outcomes, group.Wait()

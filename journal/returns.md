@@ -32,6 +32,8 @@ After a crash, `return --amount 30` must find out whether one of the settled ret
 
 Without a name, the amount is the name. The opposite default, a new return on each run, would pay twice on a retry. Requiring a name would burden the common single refund.
 
+At first a rejected return was tried again under its name. But a hub that was told of the rejection could then see a delayed duplicate of its message settle. So a name now has one outcome.
+
 ## Forks
 
 Partial amounts broke two rules of the successor's export, which a review of every caller of `ParseReturn` found.

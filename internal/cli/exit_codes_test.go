@@ -97,7 +97,7 @@ func TestNewCheckpointDoesNotEndAWatch(t *testing.T) {
 	err := a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error {
 		// With --checkpoint, the user's checkpoint file is not written.
 		watching, a.CheckpointPath = c, "checkpoint.json"
-		return querycmd.WatchEntries(ctx, a, c, types.SelectMember("member-1"), "")
+		return querycmd.WatchEntries(ctx, a, c, types.SelectMember("member-1"), "", true)
 	})
 	apitest.AssertEqual(t, "error", err, nil)
 }

@@ -290,7 +290,7 @@ func TestStatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 	f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "but the proven count is 2")
 	f.advanceBeyondProofs()
 	f.requireOutput(app.ExitFailure, "statement member-1/* --to "+app.FormatTime(f.network.Genesis.SlotEnd(2)), "but the proven count is 2")
-	f.replaceParameter("/v1/stream/entries", "cursor", "1")
+	f.replaceParameter("/v1/stream/events", "cursor", "1")
 	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 20s", "but the proven count is 2")
 }
 
@@ -351,20 +351,33 @@ func TestVersion3StatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 	})
 }
 
+// watchCommandsByStream has the command that reads each stream.
+var watchCommandsByStream = map[string]string{
+	"entries": "watch member-1/0 --timeout 20s --notices=false", "events": "watch member-1/0 --timeout 20s",
+}
+
 func TestWatchWithAnOmittedEntryFails(t *testing.T) {
-	f := newReportingFixture(t)
-	f.settleCredits()
-	f.replaceParameter("/v1/stream/entries", "cursor", "1")
-	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 20s", "but the proven balance is")
+	for stream, command := range watchCommandsByStream {
+		t.Run(stream, func(t *testing.T) {
+			f := newReportingFixture(t)
+			f.settleCredits()
+			f.replaceParameter("/v1/stream/"+stream, "cursor", "1")
+			f.requireOutput(app.ExitFailure, command, "but the proven balance is")
+		})
+	}
 }
 
 func TestResumedWatchWithAnOmittedOldEntryFails(t *testing.T) {
-	f := newReportingFixture(t)
-	f.settleCredits()
-	f.advanceBeyondProofs()
-	f.replaceParameter("/v1/stream/entries", "cursor", "2")
-	f.requireOutput(app.ExitFailure, "watch member-1/0 --cursor 1:0 --timeout 20s", "but the proven balance is")
-	f.requireOutput(app.ExitFailure, "watch member-1/0 --cursor 1 --timeout 20s", "but the proven balance is")
+	for stream, command := range watchCommandsByStream {
+		t.Run(stream, func(t *testing.T) {
+			f := newReportingFixture(t)
+			f.settleCredits()
+			f.advanceBeyondProofs()
+			f.replaceParameter("/v1/stream/"+stream, "cursor", "2")
+			f.requireOutput(app.ExitFailure, command+" --cursor 1:0", "but the proven balance is")
+			f.requireOutput(app.ExitFailure, command+" --cursor 1", "but the proven balance is")
+		})
+	}
 }
 
 func TestCamtStatementBeforeAForkIsUndisputed(t *testing.T) {

@@ -68,7 +68,8 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 	a.AddCommonFlags(root.PersistentFlags())
 	root.AddCommand(querycmd.NewBalanceCommand(a), querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), querycmd.NewReceiptCommand(a), querycmd.NewBlockCommand(a),
 		keycmd.NewKeysCommand(a), querycmd.NewStatusCommand(a), governancecmd.NewMemberCommand(a), governancecmd.NewValidatorCommand(a), proofcmd.NewEvidenceCommand(a), paycmd.NewTransferCommand(a), paycmd.NewPayCommand(a), paycmd.NewSubmitCommand(a), governancecmd.NewProposalCommand(a),
-		paycmd.NewReturnCommand(a))
+		paycmd.NewReturnCommand(a), paycmd.NewAcceptCommand(a), paycmd.NewRejectCommand(a), paycmd.NewCancelCommand(a),
+		querycmd.NewHoldsCommand(a), querycmd.NewQueueCommand(a))
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
 	code := app.ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {

@@ -101,13 +101,15 @@ func TestConcurrentReturnsNeverExceedThePayment(t *testing.T) {
 	f.requirePaidAmount(returnedInvoice.Amount - 9*amount)
 }
 
-func TestRejectedPartialReturnIsTriedAgain(t *testing.T) {
+func TestRejectedPartialReturnIsTriedAgainUnlessItHasAName(t *testing.T) {
 	f, command := newReturnFixture(t)
 	transfer := "transfer --amount 1000090 --key %s --to member-%d"
 	f.runCommand(app.ExitSuccess, fmt.Sprintf(transfer, f.writeKey(f.network.MemberKeys[1]), 0))
 	f.requireOutput(app.ExitFailure, command+" --amount 30 --id refund", "insufficient_funds")
+	f.requireOutput(app.ExitFailure, command+" --amount 30", "insufficient_funds")
 	f.runCommand(app.ExitSuccess, fmt.Sprintf(transfer, f.writeKey(f.network.MemberKeys[0]), 1))
-	f.requireOutput(app.ExitSuccess, command+" --amount 30 --id refund", types.NewReturn(returnedInvoice, 2).ID)
+	f.requireOutput(app.ExitFailure, command+" --amount 30 --id refund", `"repeated": true`)
+	f.requireOutput(app.ExitSuccess, command+" --amount 30", types.NewReturn(returnedInvoice, 3).ID)
 	f.requirePaidAmount(70_00)
 }
 

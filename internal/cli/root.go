@@ -34,7 +34,8 @@ func NewRootCommand() *cobra.Command {
 		genesiscmd.NewGenesisCommand(a), nodecmd.NewArchiveCommand(a), nodecmd.NewBackupCommand(a), nodecmd.NewRestoreCommand(a),
 		nodecmd.NewConfirmIntactCommand(a))
 	addSection("Payments", paycmd.NewTransferCommand(a), querycmd.NewReceiptCommand(a), querycmd.NewBalanceCommand(a), paycmd.NewPayCommand(a), paycmd.NewReturnCommand(a),
-		querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), paycmd.NewTxCommand(a))
+		querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), paycmd.NewTxCommand(a),
+		paycmd.NewAcceptCommand(a), paycmd.NewRejectCommand(a), paycmd.NewCancelCommand(a), querycmd.NewHoldsCommand(a), querycmd.NewQueueCommand(a))
 	addSection("Membership", governancecmd.NewMemberCommand(a), governancecmd.NewAccountCommand(a), governancecmd.NewValidatorCommand(a), governancecmd.NewObserverCommand(a))
 	addSection("Governance", governancecmd.NewProposalCommand(a), governancecmd.NewProtocolCommand(a))
 	addSection("Proofs", proofcmd.NewVerifyCommand(a), proofcmd.NewCheckpointCommand(a), querycmd.NewBlockCommand(a), proofcmd.NewEvidenceCommand(a), nodecmd.NewAuditCommand(a))

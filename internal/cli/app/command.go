@@ -22,6 +22,8 @@ const (
 	ExitUsage   = 2
 	// ExitUnknownOutcome means that the outcome is not known yet.
 	ExitUnknownOutcome = 3
+	// ExitOpenPayment means that a receipt shows the payment to be reserved or queued, so it is neither paid nor unpaid.
+	ExitOpenPayment = 4
 )
 
 // NewCommand returns a command whose arguments are the words of usage before its
@@ -76,7 +78,11 @@ func Execute(root *cobra.Command) int {
 	if !hasRun {
 		code = ExitUsage
 	}
-	for line := range strings.SplitSeq("Error: "+pkcs11.RedactPINs(err.Error()), "\n") {
+	label := "Error: "
+	if code == ExitOpenPayment {
+		label = "Not final: "
+	}
+	for line := range strings.SplitSeq(label+pkcs11.RedactPINs(err.Error()), "\n") {
 		fmt.Fprintln(root.ErrOrStderr(), safetext.EscapeTerminal(strings.ReplaceAll(line, "\t", "  ")))
 	}
 	if code == ExitUsage {

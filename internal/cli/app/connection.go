@@ -78,6 +78,16 @@ func (c *Connection) ResetTimeout() {
 	}
 }
 
+// SuspendTimeout stops the timeout until resume restarts it. Progress does not restart it before.
+func (c *Connection) SuspendTimeout() (resume func()) {
+	c.IsTimeoutFixed.Store(true)
+	c.Timer.Stop()
+	return func() {
+		c.IsTimeoutFixed.Store(false)
+		c.ResetTimeout()
+	}
+}
+
 // cancellationError names the cause in place of the text "context canceled".
 type cancellationError struct{ err, cause error }
 

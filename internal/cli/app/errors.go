@@ -132,7 +132,7 @@ func (a *App) reportFailure(err error) error {
 		err = WithExitCode(ExitUnknownOutcome, err)
 	}
 	if err = addHint(err); a.IsJSON && !a.hasResult {
-		fallback := map[int]string{ExitFailure: "invalid", ExitUsage: "usage", ExitUnknownOutcome: "unavailable"}[GetExitCode(err)]
+		fallback := map[int]string{ExitFailure: "invalid", ExitUsage: "usage", ExitUnknownOutcome: "unavailable", ExitOpenPayment: "open"}[GetExitCode(err)]
 		return errors.Join(err, a.PrintJSON(failure{Code: cmp.Or(string(client.GetCode(err)), fallback), Error: pkcs11.RedactPINs(err.Error())}))
 	}
 	return err

@@ -205,7 +205,7 @@ func (r *repayment) updateOriginals(ctx context.Context) error {
 		for index, id := range ids {
 			if status := outcomes[index].Status; status == types.StatusSettled {
 				delete(r.originals, id)
-			} else if status != types.StatusUnknown {
+			} else if status != types.StatusUnknown && !status.IsOpen() {
 				r.refusals[id] = reasonPaymentNotRestored
 			}
 		}
@@ -257,8 +257,8 @@ func (r *repayment) selectFunded(ctx context.Context, members []client.Member) (
 		return nil, err
 	}
 	balances := make(map[uint32]uint64, len(response.Balances))
-	for number, text := range response.Balances {
-		if balances[uint32(number)], err = types.ParseAmount(text, r.connection.Config.Genesis.Decimals); err != nil {
+	for number := range response.Balances {
+		if balances[uint32(number)], err = run.ParseAvailable(response.Balances, response.Reserved, number, r.connection.Config.Genesis.Decimals); err != nil {
 			return nil, err
 		}
 	}

@@ -16,8 +16,9 @@ import (
 // payFlags are the flags of "marrow pay".
 type payFlags struct {
 	paymentFile
-	keyPath, resultsPath string
-	isDryRun             bool
+	keyPath, resultsPath         string
+	terms                        termsFlags
+	isDryRun, isUnordered, waits bool
 	// inputComment is the result of archiveEarlierResults.
 	inputComment string
 }
@@ -40,12 +41,22 @@ its own status, and the others are paid.`
 	flags.addFlags(command)
 	command.Flags().StringVar(&flags.resultsPath, "results", "",
 		"`FILE` for each row's outcome: CSV, or pain.002 or pacs.002 for a message (default FILE.results.csv or .xml)")
+	flags.terms.addFlags(command)
+	command.Flags().BoolVar(&flags.isUnordered, "unordered", false,
+		"with --queue, send all rows at once; in the file's order, an account queues 1,024 per slot")
+	submit.AddWaitFlag(command, &flags.waits)
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false,
 		"validate, check the balances, list the rows that would be sent, and send nothing")
 	return command
 }
 
 func payFile(ctx context.Context, a *app.App, flags *payFlags) error {
+	if err := flags.terms.validateFlags(); err != nil {
+		return err
+	}
+	if flags.isUnordered && flags.terms.kind != types.ItemQueued {
+		return app.NewUsageError("--unordered needs --queue")
+	}
 	if flags.path == "-" && flags.resultsPath == "" && !flags.isDryRun {
 		return app.NewUsageError("a payment file on standard input needs --results FILE")
 	}
@@ -61,13 +72,16 @@ func payFile(ctx context.Context, a *app.App, flags *payFlags) error {
 	}
 	return a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
 		r, err := preparePayments(ctx, a, c, flags, key)
+		if err == nil && len(r.RemainingIndexes) > 0 {
+			err = flags.terms.applyTerms(ctx, c, r.Transfers)
+		}
 		if err != nil {
 			return fmt.Errorf("this run sent nothing: %w", err)
 		}
 		if flags.isDryRun {
 			return r.reportPlan(ctx)
 		}
-		return r.reportResults(r.sendRemaining(ctx))
+		return r.reportResults(r.settleRemaining(ctx, flags))
 	})
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/submit"
 	"marlowe.example/marrow/internal/payment/table"
@@ -30,7 +29,7 @@ type refusalView struct {
 	Detail string `json:"detail"`
 }
 
-// shortfall is a source account whose balance is less than its remaining rows.
+// shortfall is a source account whose available balance is less than its remaining rows.
 type shortfall struct {
 	Account  types.Account `json:"account"`
 	Balance  string        `json:"balance"`
@@ -71,39 +70,33 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 		failures = append(failures, fmt.Errorf("%d payments would be refused:\n%s", len(plan.Refusals), r.ListCauses()))
 	}
 	for _, s := range shortfalls {
-		failures = append(failures,
-			fmt.Errorf("insufficient funds: %v has %s, but its rows need %s", s.Account, s.Balance, s.Required))
+		failure := fmt.Errorf("insufficient funds: %v has %s, but its rows need %s", s.Account, s.Balance, s.Required)
+		if remaining[0].Kind == types.ItemQueued {
+			r.app.PrintNote("Some rows would be queued for %v", failure)
+		} else {
+			failures = append(failures, failure)
+		}
 	}
 	return errors.Join(failures...)
 }
 
 // findShortfalls does not count what the file pays into a source account, because rows settle in any order.
 func (r *paymentRun) findShortfalls(ctx context.Context) (shortfalls []shortfall, err error) {
-	var accounts []types.Account
 	debits := map[types.Account]*table.Sum{}
 	for _, transfer := range r.ListRemaining() {
 		if debits[transfer.From] == nil {
-			accounts, debits[transfer.From] = append(accounts, transfer.From), new(table.Sum)
+			debits[transfer.From] = new(table.Sum)
 		}
 		debits[transfer.From].AddAmount(transfer.Amount)
 	}
-	if len(accounts) == 0 {
-		return nil, nil
-	}
-	response, err := r.connection.GetBalances(ctx, client.BalancesRequest{Accounts: accounts})
-	if err != nil {
-		return nil, err
-	}
-	for index, account := range accounts {
-		balance, err := types.ParseAmount(response.Balances[index], r.Genesis.Decimals)
-		if err != nil {
-			return nil, fmt.Errorf("balance of %v: %w", account, err)
-		}
-		if debits[account].Exceeds(balance) {
-			shortfalls = append(shortfalls, shortfall{account, response.Balances[index], r.formatSum(debits[account])})
+	accounts, available, err := r.ReadAvailable(ctx)
+	for _, account := range accounts {
+		if debits[account].Exceeds(available[account]) {
+			shortfalls = append(shortfalls,
+				shortfall{account, types.FormatAmount(available[account], r.Genesis.Decimals), r.formatSum(debits[account])})
 		}
 	}
-	return shortfalls, nil
+	return shortfalls, err
 }
 
 // checkRestrictions fails if a suspension or a limit of the key would reject a remaining row.

@@ -68,22 +68,35 @@ func (r *paymentRun) hasThresholdPayee(members []client.Member) bool {
 	})
 }
 
-func (r *paymentRun) sendRemaining(ctx context.Context) error {
+// settleRemaining sends the remaining rows, and with --wait then waits for all open ones.
+func (r *paymentRun) settleRemaining(ctx context.Context, flags *payFlags) error {
+	if err := r.sendRemaining(ctx, flags); err != nil || !flags.waits {
+		return err
+	}
+	receipts, recordFinal := r.ListOpenReceipts()
+	return submit.ReadLaterOutcomes(ctx, r.app, r.connection, receipts, true, recordFinal)
+}
+
+func (r *paymentRun) sendRemaining(ctx context.Context, flags *payFlags) error {
 	rowCount, remainingCount := len(r.Transfers), len(r.RemainingIndexes)
-	r.app.PrintNote("%d rows are valid, and %d of them were final before. Sending %d, in total %s.",
+	r.app.PrintNote("%d rows are valid, and %d of them had outcomes before. Sending %d, in total %s.",
 		rowCount, r.SummarizeResults().RepeatedCount, remainingCount, r.formatSum(table.SumAmounts(r.ListRemaining())))
 	progress := rate.Sometimes{Interval: app.PayProgressInterval}
-	return r.SendRemaining(ctx, r.key, func(finishedCount int) {
+	onProgress := func(finishedCount int) {
 		r.connection.ResetTimeout()
 		printProgress := func() {
-			r.app.PrintNote("%d of %d rows are final", rowCount-remainingCount+finishedCount, rowCount)
+			r.app.PrintNote("%d of %d rows have outcomes", rowCount-remainingCount+finishedCount, rowCount)
 		}
 		if finishedCount == remainingCount {
 			printProgress()
 		} else {
 			progress.Do(printProgress)
 		}
-	})
+	}
+	if flags.terms.kind == 0 {
+		return r.SendRemaining(ctx, r.key, onProgress)
+	}
+	return r.SendOpenPayments(ctx, r.key, flags.terms.kind == types.ItemQueued && !flags.isUnordered, onProgress)
 }
 
 func (r *paymentRun) formatSum(sum *table.Sum) string { return sum.FormatAmount(r.Genesis.Decimals) }
@@ -108,31 +121,52 @@ type paymentSummary struct {
 func (r *paymentRun) reportResults(sendErr error) error {
 	summary, path := r.SummarizeResults(), r.results.Path
 	output := paymentSummary{summary, path, submit.GetGenesisSource(r.app)}
-	outputErr := errors.Join(r.writeResultsFile(), r.app.PrintResult(output, func() {
-		r.app.PrintTable(
-			app.Row{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified",
-				summary.SettledCount, summary.RowCount, summary.SettledAmount)},
-			app.Row{"Rejected:", summary.RejectedCount}, app.Row{"Conflicts and duplicates:", summary.ConflictCount},
-			app.Row{"Expired:", summary.ExpiredCount}, app.Row{"Unknown:", summary.UnknownCount},
-			app.Row{"Final before this run:", summary.RepeatedCount}, app.Row{"Results:", path})
-	}))
-	causes := r.ListCauses()
+	outputErr := errors.Join(r.writeResultsFile(), r.app.PrintResult(output, func() { r.printSummary(summary) }))
+	causes, openCount := r.ListCauses(), summary.ReservedCount+summary.QueuedCount
+	unpaidCount := summary.RejectedCount + summary.CanceledCount + summary.TimedOutCount
 	switch err := errors.Join(sendErr, outputErr); {
 	case err != nil:
 		return app.WithExitCode(app.ExitUnknownOutcome,
 			fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
+	case slices.ContainsFunc(r.Results, func(result run.Result) bool { return result.Reason == run.ReasonOpenLimit }):
+		return app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("%d rows are not sent, because a member can have only %d open payments: "+
+			"run the same file again once some have ended", summary.UnknownCount, types.MaxProtocolVersion().Rules().MaxMemberOpenPayments))
 	case summary.UnknownCount > 0:
 		return app.WithExitCode(app.ExitUnknownOutcome,
 			fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
+	case openCount > 0:
+		return app.WithExitCode(app.ExitOpenPayment, fmt.Errorf("%d of %d rows are open, and %d are unpaid or refused; %s has each status\n"+
+			"Run the same file again for their outcomes, or with --wait", openCount, summary.RowCount,
+			summary.RowCount-summary.SettledCount-openCount, path))
 	case summary.ExpiredCount > 0:
 		return fmt.Errorf("%d rows expired without an outcome: check this machine's clock and 'marrow status', "+
 			"and run the same file again", summary.ExpiredCount)
 	case summary.ConflictCount > 0:
 		return fmt.Errorf("%d of %d rows are refused in %s; another run may have paid them: check each with "+
 			"'marrow receipt' before you change its id:\n%s", summary.ConflictCount, summary.RowCount, path, causes)
-	case summary.RejectedCount > 0:
-		return fmt.Errorf("%d of %d rows were rejected, and %s has the reasons; a new attempt needs a new id for each",
-			summary.RejectedCount, summary.RowCount, path)
+	case unpaidCount > 0:
+		return fmt.Errorf("%d of %d rows were %s, and %s has the reasons; a new attempt needs a new id for each",
+			unpaidCount, summary.RowCount, describeUnpaid(summary), path)
 	}
 	return nil
+}
+
+func describeUnpaid(summary run.Summary) string {
+	if summary.CanceledCount+summary.TimedOutCount == 0 {
+		return "rejected"
+	}
+	return "rejected, canceled or timed out"
+}
+
+func (r *paymentRun) printSummary(summary run.Summary) {
+	rows := []app.Row{{"Settled:", fmt.Sprintf("%d of %d rows, in total %s; receipts verified",
+		summary.SettledCount, summary.RowCount, summary.SettledAmount)}}
+	rows = append(rows, slices.DeleteFunc([]app.Row{
+		{"Reserved:", summary.ReservedCount}, {"Queued:", summary.QueuedCount},
+		{"Canceled:", summary.CanceledCount}, {"Timed out:", summary.TimedOutCount},
+	}, func(row app.Row) bool { return row[1] == 0 })...)
+	r.app.PrintTable(append(rows,
+		app.Row{"Rejected:", summary.RejectedCount}, app.Row{"Conflicts and duplicates:", summary.ConflictCount},
+		app.Row{"Expired:", summary.ExpiredCount}, app.Row{"Unknown:", summary.UnknownCount},
+		app.Row{"Sent before this run:", summary.RepeatedCount}, app.Row{"Results:", r.results.Path})...)
 }

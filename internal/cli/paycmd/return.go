@@ -86,7 +86,7 @@ func (f *returnFlags) newSubmission(a *app.App) *submit.Submission {
 	return s
 }
 
-// prepareReturn returns the transfer to sign, or the settled one that the command repeats.
+// prepareReturn returns the transfer to sign, or the earlier one that the command repeats.
 func (f *returnFlags) prepareReturn(
 	ctx context.Context, source returns.OutcomeSource, genesis *types.Genesis, payee string,
 ) (_ types.Transfer, err error) {
@@ -99,6 +99,8 @@ func (f *returnFlags) prepareReturn(
 	next, err := returns.Prepare(ctx, source, genesis.Decimals, request)
 	if refusal, isRefused := errors.AsType[returns.NotSettledError](err); isRefused && !refusal.Status.HasReceipt() {
 		err = submit.UnprovenStatusError{Cause: err}
+	} else if isRefused && refusal.Status.IsOpen() {
+		err = app.WithExitCode(app.ExitOpenPayment, err)
 	}
 	if err != nil {
 		return types.Transfer{}, err
@@ -177,9 +179,9 @@ func readReceiptFiles(a *app.App, genesis *types.Genesis, paths []string) (recei
 
 func (r receiptFiles) getOutcome(member, id string) *client.Lookup {
 	lookup := new(client.Lookup)
-	lookup.Status = types.StatusUnknown
+	lookup.ID, lookup.Status = id, types.StatusUnknown
 	for _, receipt := range r {
-		if receipt.Member == member && (receipt.ID == id || receipt.GetProvenID() == id) {
+		if receipt.Member == member && (receipt.ID == id || receipt.GetProvenID() == id) && !lookup.Status.IsFinal() {
 			lookup.Status, lookup.Receipt = receipt.Status, receipt
 		}
 	}

@@ -32,10 +32,17 @@ func (f *transferFlags) buildTransaction(genesis *types.Genesis, member *client.
 }
 
 func NewTransferCommand(a *app.App) *cobra.Command {
-	transfer := new(transferFlags)
-	s := &submit.Submission{Build: transfer.buildTransaction}
+	transfer, terms := new(transferFlags), new(termsFlags)
+	s := &submit.Submission{Build: transfer.buildTransaction, ApplyTerms: terms.applyTerms}
 	command := a.NewCommand("transfer --key FILE --to ACCOUNT --amount AMOUNT", "Sign a transfer, wait for its finality and verify its receipt",
-		func(ctx context.Context, _ []string) error { return submit.RunSubmission(ctx, a, s) })
+		func(ctx context.Context, _ []string) error {
+			if err := terms.validateFlags(); err != nil {
+				return err
+			}
+			return submit.RunSubmission(ctx, a, s)
+		})
+	terms.addFlags(command)
+	submit.AddWaitFlag(command, &s.Waits)
 	transfer.addFlags(command)
 	s.AddSigningFlags(command)
 	submit.AddReceiptFlag(command, &s.ReceiptPath)

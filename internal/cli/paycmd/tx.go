@@ -26,7 +26,8 @@ func NewSignCommand(a *app.App) *cobra.Command {
 	var isAtomic bool
 	var readersPath string
 	s := new(submit.Submission)
-	s.Build = func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+	var terms termsFlags
+	build := func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
 		if payments.path == "" {
 			return transfer.buildTransaction(genesis, member, id)
 		}
@@ -46,9 +47,18 @@ func NewSignCommand(a *app.App) *cobra.Command {
 		}
 		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, nil
 	}
+	s.Build = func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+		transaction, err := build(genesis, member, id)
+		if err != nil {
+			return nil, err
+		}
+		terms.setTerms(transaction.Transfers, types.NewDeadline(offline.GetTime().Add(terms.duration)))
+		return transaction, terms.validateFlags()
+	}
 	command := a.NewCommand("sign --key FILE --genesis FILE {--to ACCOUNT --amount AMOUNT | --file FILE.csv}", "Print a signed transaction without contacting a node",
 		func(context.Context, []string) error { return submit.SignOffline(a, s, offline) })
 	transfer.addFlags(command)
+	terms.addFlags(command)
 	s.AddSigningFlags(command)
 	offline.AddFlags(command, "member")
 	fileFlags := payments.addFlags(command)

@@ -24,6 +24,7 @@ var errPartialRepeat = errors.New("the transaction is not sent, because only som
 
 func NewSubmitCommand(a *app.App) *cobra.Command {
 	var receiptPath string
+	var waits bool
 	const summary = "Submit a signed transaction, or its holders' approved copies, and wait for its verified outcomes"
 	command := a.NewCommand("submit FILE...", summary, func(ctx context.Context, paths []string) error {
 		documents, err := submit.ReadTransactionDocuments(paths)
@@ -39,6 +40,9 @@ func NewSubmitCommand(a *app.App) *cobra.Command {
 			if outcomes == nil {
 				return err
 			}
+			if err == nil {
+				err = updateOpenOutcomes(ctx, a, c, outcomes, waits)
+			}
 			if err != nil && !isPartialRepeatError(err, outcomes) {
 				err = fmt.Errorf("the outcome is not known yet: %w\nSubmit the file again, which applies nothing twice",
 					err)
@@ -51,7 +55,22 @@ func NewSubmitCommand(a *app.App) *cobra.Command {
 		})
 	})
 	submit.AddReceiptFlag(command, &receiptPath)
+	submit.AddWaitFlag(command, &waits)
 	return command
+}
+
+// updateOpenOutcomes replaces each open outcome by the latest one, or with waits by the final one.
+func updateOpenOutcomes(ctx context.Context, a *app.App, c *app.Connection, outcomes []client.Outcome, waits bool) error {
+	var open []*client.Outcome
+	var receipts []*types.Receipt
+	for index := range outcomes {
+		if outcomes[index].Status.IsOpen() {
+			open, receipts = append(open, &outcomes[index]), append(receipts, outcomes[index].Receipt())
+		}
+	}
+	return submit.ReadLaterOutcomes(ctx, a, c, receipts, waits, func(index int, final *types.Receipt) {
+		*open[index] = client.Outcome{ID: final.ID, Status: final.Status, Reason: final.Reason, Height: final.Height, Proof: receiptProof{final}}
+	})
 }
 
 // isPartialRepeatError reports whether err is errPartialRepeat or a node's refusal, which another submission would
@@ -170,7 +189,7 @@ func isExpired(ctx context.Context, c *app.Connection, expiry time.Time) (bool, 
 
 // reportOutcomes prints the outcomes of one transaction, and fails unless all are settled.
 func reportOutcomes(a *app.App, outcomes []client.Outcome) error {
-	var failure error
+	var failure, openErr error
 	results, rows := make([]submit.ItemResult, len(outcomes)), []app.Row{{"ID", "STATUS", "HEIGHT", "REASON"}}
 	for index := range outcomes {
 		outcome, result := &outcomes[index], &results[index]
@@ -179,9 +198,11 @@ func reportOutcomes(a *app.App, outcomes []client.Outcome) error {
 		if outcome.HasReceipt() {
 			submit.RecordReceipt(a, result, outcome.Receipt())
 		}
-		if failure == nil && result.Status != types.StatusSettled {
+		if result.Status.IsOpen() {
+			openErr = cmp.Or(openErr, submit.CheckSettled(outcome.Receipt()))
+		} else if failure == nil && result.Status != types.StatusSettled {
 			failure = cmp.Or(submit.CheckIncluded(outcome),
-				fmt.Errorf("ID %q is %s: %s", result.ID, result.Status, submit.DescribeReason(result.Reason)))
+				fmt.Errorf("ID %q is %s: %s", result.ID, result.Status, submit.DescribeReason(cmp.Or(result.Reason, string(result.Status)))))
 		}
 		rows = append(rows, app.Row{result.ID, result.Status, result.Height, result.Reason})
 	}
@@ -189,5 +210,5 @@ func reportOutcomes(a *app.App, outcomes []client.Outcome) error {
 	if len(results) == 1 {
 		output = results[0]
 	}
-	return errors.Join(failure, a.PrintResult(output, func() { a.PrintTable(rows...) }))
+	return errors.Join(openErr, failure, a.PrintResult(output, func() { a.PrintTable(rows...) }))
 }

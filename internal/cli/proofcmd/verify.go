@@ -79,8 +79,8 @@ func reportVerifiedReceipt(ctx context.Context, a *app.App, genesis *types.Genes
 	label := "Valid"
 	if verdict.IsDisputed {
 		label, err = "Disputed", app.WithExitCode(app.ExitUnknownOutcome, apitypes.NewDisputedProblem(disputedHeight))
-	} else if receipt.Status != types.StatusSettled {
-		err = fmt.Errorf("the receipt proves a rejection as %s", submit.DescribeReason(receipt.Reason))
+	} else if err = submit.CheckSettled(receipt); err != nil {
+		err = fmt.Errorf("the receipt proves no settlement: %w", err)
 	}
 	return errors.Join(err, a.PrintResult(verdict, func() {
 		a.PrintLine("%s receipt for ID %q of %s", label, receipt.ID, receipt.Member)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/safetext"
 	"marlowe.example/marrow/internal/cli/app"
@@ -17,17 +18,33 @@ import (
 // BalanceResult has the balance of Account, or the sum of the Accounts of Member.
 type BalanceResult struct {
 	client.AtBlock
-	Account  types.Account    `json:"account,omitzero"`
-	Member   string           `json:"member,omitzero"`
-	Balance  string           `json:"balance"`
+	Account types.Account `json:"account,omitzero"`
+	Member  string        `json:"member,omitzero"`
+	funds
 	IsProven bool             `json:"proven"`
 	Accounts []accountBalance `json:"accounts,omitzero"`
 }
 
 type accountBalance struct {
 	Account types.Account `json:"account"`
-	Balance string        `json:"balance"`
+	funds
 }
+
+// funds has only Balance if the reserved amount is unknown, as for an old height.
+type funds struct {
+	Balance   string `json:"balance"`
+	Reserved  string `json:"reserved,omitzero"`
+	Available string `json:"available,omitzero"`
+}
+
+func newFunds(balance, reserved string) (result funds, err error) {
+	if result = (funds{Balance: balance, Reserved: reserved}); reserved != "" {
+		result.Available, err = apitypes.ComputeAvailable(balance, reserved)
+	}
+	return result, err
+}
+
+func (f funds) hasReserved() bool { return f.Reserved != "" && f.Available != f.Balance }
 
 func parseSelectorArgument(text string) (types.AccountSelector, error) {
 	selector, err := types.ParseAccountSelector(text)
@@ -86,7 +103,8 @@ func readAccountBalance(ctx context.Context, c *app.Connection, account types.Ac
 	if err != nil {
 		return nil, err
 	}
-	return &BalanceResult{AtBlock: balance.AtBlock, Account: balance.Account, Balance: balance.Balance, IsProven: balance.IsProven}, nil
+	return &BalanceResult{AtBlock: balance.AtBlock, Account: balance.Account, IsProven: balance.IsProven,
+		funds: funds{balance.Balance, balance.Reserved, balance.Available}}, nil
 }
 
 func readMemberBalance(ctx context.Context, c *app.Connection, member string, height *uint64) (*BalanceResult, error) {
@@ -95,38 +113,66 @@ func readMemberBalance(ctx context.Context, c *app.Connection, member string, he
 		return nil, err
 	}
 	result := &BalanceResult{AtBlock: balances.AtBlock, Member: member, IsProven: balances.IsProven, Accounts: make([]accountBalance, len(balances.Balances))}
+	var total, totalReserved string
+	total, err = sumAmounts(balances.Balances)
+	if err == nil && len(balances.Reserved) == len(balances.Balances) {
+		totalReserved, err = sumAmounts(balances.Reserved)
+	}
+	if err == nil {
+		result.funds, err = newFunds(total, totalReserved)
+	}
+	for number := 0; number < len(balances.Balances) && err == nil; number++ {
+		account, reserved := &result.Accounts[number], ""
+		if totalReserved != "" {
+			reserved = balances.Reserved[number]
+		}
+		account.Account = types.Account{Member: member, Number: uint32(number)}
+		account.funds, err = newFunds(balances.Balances[number], reserved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrInvalidResponse, err)
+	}
+	return result, nil
+}
+
+func sumAmounts(texts []string) (string, error) {
 	var total uint64
 	var decimals uint8
-	for number, balance := range balances.Balances {
-		decimals = types.CountDecimals(balance)
-		amount, err := types.ParseAmount(balance, decimals)
+	for _, text := range texts {
+		decimals = types.CountDecimals(text)
+		amount, err := types.ParseAmount(text, decimals)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", client.ErrInvalidResponse, err)
+			return "", err
 		}
 		total += amount
-		result.Accounts[number] = accountBalance{types.Account{Member: member, Number: uint32(number)}, balance}
 	}
-	result.Balance = types.FormatAmount(total, decimals)
-	return result, nil
+	return types.FormatAmount(total, decimals), nil
 }
 
 func printBalance(a *app.App, result *BalanceResult) {
 	selector := types.SelectAccount(result.Account)
 	if result.Member != "" {
 		selector = types.SelectMember(result.Member)
-		rows := []app.Row{{"ACCOUNT", "BALANCE"}}
+		columnCount := 2
+		if result.hasReserved() {
+			columnCount = 4
+		}
+		rows := []app.Row{app.Row{"ACCOUNT", "BALANCE", "RESERVED", "AVAILABLE"}[:columnCount]}
 		for _, account := range result.Accounts {
-			rows = append(rows, app.Row{account.Account, account.Balance})
+			rows = append(rows, app.Row{account.Account, account.Balance, account.Reserved, account.Available}[:columnCount])
 		}
 		a.PrintTable(rows...)
 	}
 	a.PrintLine("%v has %s at %s", selector, result.Balance, app.FormatBlock(result.AtBlock))
+	if result.hasReserved() {
+		a.PrintLine("Holds have reserved %s of it, and %s is available", result.Reserved, result.Available)
+	}
 }
 
 func printBalanceCSV(a *app.App, result *BalanceResult) {
 	accounts := result.Accounts
 	if result.Member == "" {
-		accounts = []accountBalance{{result.Account, result.Balance}}
+		accounts = []accountBalance{{result.Account, result.funds}}
 	}
 	height, isDisputed := strconv.FormatUint(result.Height, 10), strconv.FormatBool(result.IsDisputed)
 	// The printer records a failed write.

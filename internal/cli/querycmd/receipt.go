@@ -17,7 +17,8 @@ import (
 func NewReceiptCommand(a *app.App) *cobra.Command {
 	var receiptPath string
 	var search referenceSearch
-	command := a.NewCommand("receipt MEMBER ID", "Look up and verify the outcome of a transfer or an operation", func(ctx context.Context, arguments []string) error {
+	var waits bool
+	command := a.NewCommand("receipt MEMBER ID", "Look up and verify the latest outcome of a transfer or an operation", func(ctx context.Context, arguments []string) error {
 		member, id := arguments[0], arguments[1]
 		if err := errors.Join(types.ValidateMemberName(member), types.ValidateID(id), submit.NewReceiptFile(receiptPath).CheckWritable()); err != nil {
 			return app.WithExitCode(app.ExitUsage, err)
@@ -46,7 +47,7 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 				return printDisputedLookup(a, lookup)
 			}
 			if lookup.Receipt != nil {
-				return submit.ReportReceipt(ctx, a, c, lookup.Receipt, receiptPath, lookup.Receipt)
+				return reportLatestReceipt(ctx, a, c, lookup.Receipt, receiptPath, waits)
 			}
 			if err = submit.CheckIncluded(&client.Outcome{ID: id, Status: lookup.Status}); err == nil {
 				err = app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("ID %q of the paying member %q has no outcome yet: look it up later, "+
@@ -56,8 +57,22 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 		})
 	})
 	submit.AddReceiptFlag(command, &receiptPath)
+	submit.AddWaitFlag(command, &waits)
 	search.addFlags(a, command)
 	return command
+}
+
+func reportLatestReceipt(ctx context.Context, a *app.App, c *app.Connection, receipt *types.Receipt, path string, waits bool) (err error) {
+	if waits && receipt.Status.IsOpen() {
+		c.PrintsDisputed = false
+		if receipt, err = submit.ReadLatest(ctx, a, c, receipt, true); err == nil {
+			err = c.AttachSteps(ctx, receipt, c.DocumentVerifier)
+		}
+		if err != nil {
+			return app.WithExitCode(app.ExitUnknownOutcome, err)
+		}
+	}
+	return submit.ReportReceipt(ctx, a, c, receipt, path, receipt)
 }
 
 // printDisputedLookup writes no receipt file, which would verify on either branch.

@@ -82,5 +82,5 @@ func (s *referenceSearch) describeMiss() string {
 	if s.keys == nil {
 		return "If it is the EndToEndId, TxId or InstrId of a payment with another ID, search for it with --key"
 	}
-	return "No settled payment of the period has it as a reference, and a rejected one is found only by its ID"
+	return "No settled payment of the period has it as a reference, and any other is found only by its ID"
 }

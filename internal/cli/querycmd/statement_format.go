@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -14,7 +15,7 @@ import (
 )
 
 // entryLayout has fixed widths, because aligning to the content would need all entries in memory.
-const entryLayout = "%-*s  %-14s  %-8s  %s  %16s  %16s  %-26s  %s"
+const entryLayout = "%-*s  %-14s  %-9s  %s  %16s  %16s  %-26s  %s"
 
 // tableStatement is the format for terminals.
 type tableStatement struct {
@@ -61,11 +62,20 @@ func (t tableStatement) WriteEntry(output io.Writer, entry *client.Entry) error 
 	if t.selector.Matches(counterparty) {
 		sign = "±"
 	}
+	amount, memo := sign+entry.Amount, entry.Memo
+	if entry.Kind == types.EntryNotice {
+		// Parentheses mark an amount that has not moved.
+		kind, amount = string(entry.Status), "("+amount+")"
+		if entry.ItemKind.IsMessage() {
+			kind, amount = entry.ItemKind.String(), ""
+		}
+		memo = strings.TrimSpace(entry.ReasonCode.String() + " " + memo)
+	}
 	if entry.IsDisputed {
 		kind += " (" + app.DisputedLabel + ")"
 	}
 	return app.WriteTextLine(output, entryLayout, t.getTimeWidth(), app.FormatTimeIn(entry.BlockTime, t.timeZone), entry.Cursor, kind,
-		t.formatAccounts(own, counterparty), sign+entry.Amount, entry.Balance, entry.ID, entry.Memo)
+		t.formatAccounts(own, counterparty), amount, entry.Balance, entry.ID, memo)
 }
 
 func (t tableStatement) WriteClosing(output io.Writer, closing *client.StatementClosing) error {

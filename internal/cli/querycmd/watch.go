@@ -19,27 +19,37 @@ import (
 func NewWatchCommand(a *app.App) *cobra.Command {
 	var cursor string
 	var keyReferences []string
+	var hasNotices bool
+	var command *cobra.Command
 	const summary = "Follow the finalized entries of an account, or of all in 'MEMBER/*', until Ctrl-C or --timeout"
-	command := a.NewCommand("watch ACCOUNT", summary, func(ctx context.Context, arguments []string) error {
+	command = a.NewCommand("watch ACCOUNT", summary, func(ctx context.Context, arguments []string) error {
 		selector, err := parseEntrySelector(a, arguments[0])
 		if err != nil {
 			return err
+		}
+		if !command.Flags().Changed("notices") {
+			// A program that takes each line for a movement of money must not get a hold.
+			hasNotices = !a.IsJSON
 		}
 		keys, err := keycmd.ReadDecryptionKeys(keyReferences)
 		if err != nil {
 			return err
 		}
 		return a.CallNodes(ctx, func(ctx context.Context, c *app.Connection) error {
-			return WatchEntries(ctx, a, c, selector, cursor, keys...)
+			return WatchEntries(ctx, a, c, selector, cursor, hasNotices, keys...)
 		})
 	})
+	command.Flags().BoolVar(&hasNotices, "notices", false,
+		"also show holds, queued payments and recalls, which move no money (default true without --json)")
 	command.Flags().StringVar(&cursor, "cursor", "", "start after this entry's `CURSOR`, or 'latest' for only new entries (default the first entry)")
 	keycmd.AddDecryptionKeysFlag(command, &keyReferences, "key", ", for the parties and remittance texts")
 	a.AddTimeZoneFlag(command)
 	return command
 }
 
-func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector types.AccountSelector, cursor string, keys ...*details.Key) (err error) {
+func WatchEntries(
+	ctx context.Context, a *app.App, c *app.Connection, selector types.AccountSelector, cursor string, hasNotices bool, keys ...*details.Key,
+) (err error) {
 	if err := a.SelectReadTrust(ctx, c); err != nil {
 		return err
 	}
@@ -47,14 +57,20 @@ func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector t
 	query.Account, query.Member = statement.SplitSelector(selector)
 	c.PrintsDisputed = true
 	// A wrong account or cursor must fail before any output, and a node that serves no reads must time out.
-	if _, err := c.ListEntries(ctx, query); err != nil {
+	list, watch := c.ListEntries, c.WatchEntries
+	if hasNotices && c.Status.MinClientVersion.Rules().HasOpenPayments {
+		list, watch = c.ListEvents, c.WatchEvents
+	}
+	if _, err := list(ctx, query); err != nil {
 		return err
 	}
 	c.IsTimeoutFixed.Store(true)
 	if query.Cursor = cursor; a.Timeout == 0 {
 		c.Timer.Stop()
 	}
-	printEntry := func(entry *client.Entry) error { return json.NewEncoder(a).Encode(entry) }
+	printEntry := func(entry *client.Entry) error {
+		return json.NewEncoder(a).Encode(watchedEntry{statement.Entry{Entry: entry}, entry.CountedCursor})
+	}
 	if !a.IsJSON {
 		table := tableStatement{selector, a.TimeZone}
 		printEntry = func(entry *client.Entry) error { return table.WriteEntry(a, entry) }
@@ -67,7 +83,7 @@ func WatchEntries(ctx context.Context, a *app.App, c *app.Connection, selector t
 			return err
 		}
 	}
-	if err := c.WatchEntries(ctx, query, printEntry); !errors.Is(err, context.Canceled) {
+	if err := watch(ctx, query, printEntry); !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

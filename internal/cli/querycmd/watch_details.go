@@ -12,6 +12,12 @@ import (
 	"marlowe.example/marrow/internal/payment/statement"
 )
 
+// watchedEntry is a line of "watch --json".
+type watchedEntry struct {
+	statement.Entry
+	CountedCursor string `json:"counted_cursor,omitzero"`
+}
+
 // addDetailsPrinter returns printEntry, extended by the details that keys decrypt.
 func addDetailsPrinter(
 	ctx context.Context, a *app.App, c *app.Connection, member string, keys []*details.Key, printEntry func(*client.Entry) error,
@@ -26,7 +32,7 @@ func addDetailsPrinter(
 			return err
 		}
 		if a.IsJSON {
-			return json.NewEncoder(a).Encode(statement.Entry{Entry: entry, DecryptedDetails: decrypted})
+			return json.NewEncoder(a).Encode(watchedEntry{statement.Entry{Entry: entry, DecryptedDetails: decrypted}, entry.CountedCursor})
 		}
 		if err := printEntry(entry); err != nil {
 			return err

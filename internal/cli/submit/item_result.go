@@ -32,6 +32,10 @@ type ItemResult struct {
 	Amount    string           `json:"amount,omitzero"`
 	Memo      string           `json:"memo,omitzero"`
 	Operation *types.Operation `json:"operation,omitzero"`
+	// Kind, Terms and FirstHeight are those of the receipt.
+	Kind types.ItemKind `json:"kind,omitzero"`
+	types.Terms
+	FirstHeight uint64 `json:"first_height,omitzero"`
 	// IsRepeat is set if the ID had this outcome before the command ran.
 	IsRepeat bool `json:"repeated,omitzero"`
 	// GenesisSource is always "file".
@@ -50,6 +54,7 @@ type ItemResult struct {
 func RecordReceipt(a *app.App, result *ItemResult, receipt *types.Receipt) {
 	result.Member, result.Status, result.Reason, result.Height, result.BlockTime = receipt.Member, receipt.Status, receipt.Reason, receipt.Height, receipt.BlockTime
 	result.From, result.To, result.Amount, result.Memo, result.Operation = receipt.From, receipt.To, receipt.Amount, receipt.Memo, receipt.Operation
+	result.Kind, result.Terms, result.FirstHeight = receipt.Kind, receipt.Terms, receipt.FirstHeight
 	result.Key, result.GenesisSource = receipt.Key, GetGenesisSource(a)
 }
 
@@ -102,6 +107,7 @@ func findConflict(genesis *types.Genesis, receipt *types.Receipt, transaction *t
 			return nil
 		}
 	} else if transfer, err := receipt.ParseTransfer(genesis.Decimals); err == nil && receipt.SecondaryID == "" &&
+		run.HasSameKind(&transfer, &transaction.Transfers[0]) &&
 		bytes.Equal(transfer.AppendItem(nil), transaction.Transfers[0].AppendItem(nil)) {
 		return nil
 	}

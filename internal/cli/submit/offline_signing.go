@@ -51,9 +51,14 @@ func (o *OfflineSigning) AddFlags(command *cobra.Command, memberFlag string) {
 		"when signing offline, the network's protocol `VERSION`, which 'marrow protocol' shows")
 }
 
+// GetTime returns the local time, or --block-time if that is later.
+func (o *OfflineSigning) GetTime() time.Time {
+	return slices.MaxFunc([]time.Time{time.Now(), o.blockTime}, time.Time.Compare)
+}
+
 // computeExpiry also returns the unsigned approvals, if key needs any to sign until expiry.
 func (o *OfflineSigning) computeExpiry(key keycmd.MemberKey) (expiry time.Time, approvals *types.Approvals, err error) {
-	now := slices.MaxFunc([]time.Time{time.Now(), o.blockTime}, time.Time.Compare)
+	now := o.GetTime()
 	expiry = now.Add(cmp.Or(o.lifetime, defaultOfflineLifetime))
 	switch {
 	case o.lifetime > types.MaxApprovalLifetime:

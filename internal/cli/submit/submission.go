@@ -23,6 +23,10 @@ type Submission struct {
 	Build func(genesis *types.Genesis, member *client.Member, id string) (*types.Transaction, error)
 	// ReadState, unless nil, precedes build when a node is available.
 	ReadState func(ctx context.Context, c *app.Connection, member string) error
+	// ApplyTerms, unless nil, completes the transfers just before they are signed for a node.
+	ApplyTerms func(ctx context.Context, c *app.Connection, transfers []types.Transfer) error
+	// Waits is set by --wait.
+	Waits bool
 	// MatchesEarlierEncoding, unless nil, reports whether an earlier release signs stored for the same command.
 	MatchesEarlierEncoding func(ctx context.Context, c *app.Connection, stored *types.Operation, member *client.Member) (bool, error)
 	// DeriveID, unless nil, replaces --id. It is called again if its ID has a conflict.
@@ -57,6 +61,9 @@ func (s *Submission) buildValidTransaction(genesis *types.Genesis, member *clien
 	// The signer sets the expiry later.
 	withExpiry := *transaction
 	withExpiry.Expiry = genesis.Time
+	if len(transaction.Transfers) > 0 && transaction.Transfers[0].Kind.HasDeadline() {
+		withExpiry.Expiry = transaction.Transfers[0].Deadline.Time()
+	}
 	return transaction, app.WithExitCode(app.ExitUsage, withExpiry.Validate())
 }
 
@@ -110,6 +117,9 @@ func RunSubmission(ctx context.Context, a *app.App, s *Submission) error {
 			}
 			contestedID, result.ID, result.Status = result.ID, "", types.StatusUnknown
 			receipt, err = settleItem(ctx, a, c, s, key, result)
+		}
+		if err == nil {
+			receipt, err = ReadLatest(ctx, a, c, receipt, s.Waits)
 		}
 		if err != nil {
 			return err
@@ -184,6 +194,11 @@ func settleItem(ctx context.Context, a *app.App, c *app.Connection, s *Submissio
 	})
 	if err != nil {
 		return nil, err
+	}
+	if receipt == nil && s.ApplyTerms != nil {
+		if err := s.ApplyTerms(ctx, c, transaction.Transfers); err != nil {
+			return nil, err
+		}
 	}
 	if receipt == nil {
 		return executeItem(ctx, c, key, transaction, result)

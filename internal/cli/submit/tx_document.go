@@ -39,6 +39,9 @@ type TransferView struct {
 	Memo         string        `json:"memo,omitzero"`
 	// DetailsBytes is the length of the encrypted details.
 	DetailsBytes int `json:"details_bytes,omitzero"`
+	// Kind is zero for a plain transfer.
+	Kind types.ItemKind `json:"kind,omitzero"`
+	types.Terms
 }
 
 func BuildTransferViews(transfers []types.Transfer, decimals uint8) []TransferView {
@@ -46,7 +49,7 @@ func BuildTransferViews(transfers []types.Transfer, decimals uint8) []TransferVi
 	for index, transfer := range transfers {
 		views[index] = TransferView{
 			transfer.ID, transfer.SecondaryIDs.List(), transfer.From, transfer.To,
-			types.FormatAmount(transfer.Amount, decimals), transfer.Memo, len(transfer.Details),
+			types.FormatAmount(transfer.Amount, decimals), transfer.Memo, len(transfer.Details), transfer.Kind, transfer.Terms,
 		}
 	}
 	return views

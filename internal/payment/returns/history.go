@@ -62,6 +62,8 @@ type history struct {
 	decimals     uint8
 	attemptCount int
 	settled      []Return
+	// rejected has the rejected attempts whose receipts show a return.
+	rejected []Return
 	// returnedAmount is the sum of settled, up to original.Amount.
 	returnedAmount uint64
 }
@@ -94,22 +96,29 @@ func (h *history) readAttempts(ctx context.Context, source OutcomeSource, maxCou
 
 // addAttempt fails if the ID was used for anything but a return of the payment, whose effect it cannot know.
 func (h *history) addAttempt(lookup *client.Lookup) (hasOutcome bool, _ error) {
-	if lookup.Status == types.StatusRejected {
-		h.attemptCount++
-		return true, nil
-	}
-	receipt := lookup.Receipt
-	if receipt == nil {
+	receipt, isRejected := lookup.Receipt, lookup.Status == types.StatusRejected && !lookup.IsSecondaryID()
+	if receipt == nil && !isRejected {
 		return false, nil
 	}
-	transfer, err := receipt.ParseTransfer(h.decimals)
-	if _, isReturn := transfer.ParseReturnClaim(); err != nil || !isReturn || receipt.SecondaryID != "" ||
-		receipt.Status != types.StatusSettled || transfer.From != h.original.To || transfer.To != h.original.From {
+	var attempt Return
+	isReturn := false
+	if receipt != nil && !lookup.IsSecondaryID() {
+		transfer, err := receipt.ParseTransfer(h.decimals)
+		_, isReturn = transfer.ParseReturnClaim()
+		isReturn = isReturn && err == nil && transfer.From == h.original.To && transfer.To == h.original.From
+		attempt = Return{Transfer: transfer, Receipt: receipt, IsRepeat: true}
+	}
+	switch {
+	case isRejected && isReturn:
+		h.rejected = append(h.rejected, attempt)
+	case isRejected:
+	case isReturn && receipt.Status == types.StatusSettled:
+		h.returnedAmount += min(attempt.Amount, h.computeRemainder())
+		h.settled = append(h.settled, attempt)
+	default:
 		return true, run.NewConflictProblem(receipt)
 	}
 	h.attemptCount++
-	h.returnedAmount += min(transfer.Amount, h.computeRemainder())
-	h.settled = append(h.settled, Return{Transfer: transfer, Receipt: receipt, IsRepeat: true})
 	return true, nil
 }
 

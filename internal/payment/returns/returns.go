@@ -10,6 +10,7 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"slices"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/run"
@@ -42,16 +43,16 @@ func (r *Request) Validate() error {
 	return err
 }
 
-// Return is a settled return, or the next attempt of one.
+// Return is a return with an outcome, or the next attempt of one.
 type Return struct {
 	types.Transfer
 	// Receipt is nil until the transfer has an outcome. It has no steps.
 	Receipt *types.Receipt
-	// IsRepeat is set if the return had settled before the call.
+	// IsRepeat is set if the return had its outcome before the call.
 	IsRepeat bool
 }
 
-// Prepare returns the settled return that request repeats, or else the transfer to sign. If another signer takes its
+// Prepare returns the earlier return that request repeats, or else the transfer to sign. If another signer takes its
 // ID first, call Prepare again.
 //
 // A refusal is a NotSettledError, or a *client.Problem with CodeExceedsPayment, client.CodeIDConflict or
@@ -85,7 +86,7 @@ func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request 
 	return &Return{Transfer: next}, nil
 }
 
-// findRepeat returns the settled return that a request with claim and amount repeats, or nil.
+// findRepeat returns the return that a request with claim and amount repeats, or nil.
 func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, error) {
 	if claim.Name == "" && amount == 0 {
 		if h.computeRemainder() > 0 {
@@ -93,8 +94,13 @@ func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, e
 		}
 		return &h.settled[len(h.settled)-1], nil
 	}
-	for index := range h.settled {
-		earlier := &h.settled[index]
+	candidates := h.settled
+	if claim.Name != "" {
+		// Like an ID, a name has one outcome. So a delayed repeat cannot pay what was reported as rejected.
+		candidates = slices.Concat(h.settled, h.rejected)
+	}
+	for index := range candidates {
+		earlier := &candidates[index]
 		earlierClaim, _ := earlier.ParseReturnClaim()
 		hasAmount := amount == 0 || amount == earlier.Amount
 		switch {
@@ -103,15 +109,15 @@ func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, e
 			return earlier, nil
 		default:
 			return nil, client.NewProblem(client.CodeIDConflict,
-				"this return has settled with another amount or reason as %q at height %d: %s",
-				earlier.ID, earlier.Receipt.Height, run.DescribeContent(earlier.Receipt))
+				"this return was %s with another amount or reason as %q at height %d: %s",
+				earlier.Receipt.Status, earlier.ID, earlier.Receipt.Height, run.DescribeContent(earlier.Receipt))
 		}
 	}
 	return nil, nil
 }
 
 // Execute signs and sends the result of Prepare, until one has an outcome. After a rejection, for example for lack
-// of funds, another call makes a new attempt. With an error, a result that is not nil may still settle.
+// of funds, another call makes a new attempt unless request has a Name. With an error, a result that is not nil may still settle.
 func Execute(ctx context.Context, c *client.Client, genesis *types.Genesis, key crypto.Signer, request Request) (*Return, error) {
 	for {
 		next, err := Prepare(ctx, c.LookupOutcomes, genesis.Decimals, request)

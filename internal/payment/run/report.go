@@ -18,7 +18,7 @@ import (
 // ResultColumns is the header of the results of a table.
 var ResultColumns = []string{"row", "id", "from", "to", "amount", "memo", "status", "reason", "height"}
 
-// Summary counts the results. The first five counts add up to RowCount.
+// Summary counts the results. The counts before RowCount add up to it.
 type Summary struct {
 	SettledCount  int `json:"settled_count"`
 	RejectedCount int `json:"rejected_count"`
@@ -26,8 +26,12 @@ type Summary struct {
 	ConflictCount int `json:"conflict_count"`
 	ExpiredCount  int `json:"expired_count"`
 	UnknownCount  int `json:"unknown_count"`
+	ReservedCount int `json:"reserved_count"`
+	QueuedCount   int `json:"queued_count"`
+	CanceledCount int `json:"canceled_count"`
+	TimedOutCount int `json:"timed_out_count"`
 	RowCount      int `json:"row_count"`
-	// RepeatedCount counts the rows that had their outcome before this run.
+	// RepeatedCount counts the rows that had an outcome before this run.
 	RepeatedCount int    `json:"repeated_count"`
 	SettledAmount string `json:"settled_amount"`
 }
@@ -50,6 +54,14 @@ func (r *Run) SummarizeResults() Summary {
 			summary.RejectedCount++
 		case types.StatusExpired:
 			summary.ExpiredCount++
+		case types.StatusReserved:
+			summary.ReservedCount++
+		case types.StatusQueued:
+			summary.QueuedCount++
+		case types.StatusCanceled:
+			summary.CanceledCount++
+		case types.StatusTimedOut:
+			summary.TimedOutCount++
 		default:
 			summary.UnknownCount++
 		}
@@ -77,7 +89,7 @@ func (r *Run) WriteResults(output io.Writer) error {
 		}
 		record = safetext.AppendCSVRecord(record[:0], strconv.Itoa(r.RowNumbers[index]), transfer.ID,
 			transfer.From.String(), transfer.To.String(), types.FormatAmount(transfer.Amount, r.Genesis.Decimals),
-			transfer.Memo, string(result.Status), result.Reason, height)
+			transfer.Memo, string(result.Status), FormatReason(result.Reason, result.ReasonCode), height)
 		_, err = output.Write(record)
 	}
 	return err
@@ -86,7 +98,10 @@ func (r *Run) WriteResults(output io.Writer) error {
 func (r *Run) writeStatusReport(output io.Writer) error {
 	results := make([]iso20022.Result, len(r.Results))
 	for index, result := range r.Results {
-		results[index] = iso20022.Result{Status: result.Status, Reason: result.Reason, IsDuplicate: result.IsDuplicate}
+		results[index] = iso20022.Result{
+			Status: result.Status, Reason: result.Reason, IsDuplicate: result.IsDuplicate,
+			ReasonCode: result.ReasonCode.String(), FirstStatus: result.FirstStatus,
+		}
 		if problem, isProblem := errors.AsType[*client.Problem](result.Cause); isProblem {
 			results[index].Reason += ": " + problem.Detail
 		} else if result.Cause != nil {

@@ -31,6 +31,10 @@ type Result struct {
 	Status types.Status
 	// Reason is the ledger's reason for a rejection, or that of a refusal.
 	Reason string
+	// ReasonCode is the payee's, if it has rejected a hold.
+	ReasonCode types.ReasonCode
+	// FirstStatus is reserved or queued if Status is a later outcome.
+	FirstStatus types.Status
 	// Height is that of the transfer's own receipt, or 0.
 	Height uint64
 	// Cause explains Reason, unless that suffices.
@@ -38,7 +42,7 @@ type Result struct {
 	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment or
 	// message.
 	IsDuplicate bool
-	// Receipt is set only by a lookup with Config.KeepsReceipts.
+	// Receipt is set for an open payment, and by a lookup with Config.KeepsReceipts.
 	Receipt *types.Receipt
 }
 
@@ -60,18 +64,46 @@ func newOutcomeResult(outcome *client.Outcome) Result {
 	if outcome.HasReceipt() {
 		result.Height = outcome.Height
 	}
+	if outcome.Status.IsOpen() {
+		result.Receipt = outcome.Receipt()
+	}
 	return result
 }
 
 func (r *Run) newReceiptResult(receipt *types.Receipt) Result {
 	result := Result{
 		Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height,
-		IsDuplicate: receipt.Reason == ReasonDuplicate,
+		ReasonCode: GetPayeeReason(receipt), IsDuplicate: receipt.Reason == ReasonDuplicate,
 	}
-	if r.KeepsReceipts {
+	if receipt.FirstHeight != 0 {
+		result.FirstStatus = receipt.Kind.GetOpenOutcome().Status()
+	}
+	if r.KeepsReceipts || receipt.Status.IsOpen() {
 		result.Receipt = receipt
 	}
 	return result
+}
+
+// GetPayeeReason returns the code with which the payee has rejected the hold of receipt, or zero.
+func GetPayeeReason(receipt *types.Receipt) types.ReasonCode {
+	if receipt.Kind != types.ItemHold {
+		return types.ReasonCode{}
+	}
+	return receipt.ReasonCode
+}
+
+// FormatReason appends code to reason, unless it is zero.
+func FormatReason(reason string, code types.ReasonCode) string {
+	if code == (types.ReasonCode{}) {
+		return reason
+	}
+	return reason + " " + code.String()
+}
+
+// HasSameKind reports whether the kinds allow first and second to be one item. A payment is the same with
+// and without a hold or a queue, so a run with other flags reports the outcome of the first.
+func HasSameKind(first, second *types.Transfer) bool {
+	return first.Kind == second.Kind || (first.GetKind().IsPayment() && second.GetKind().IsPayment())
 }
 
 func newPrunedError(id string) error {
@@ -83,7 +115,7 @@ func newPrunedError(id string) error {
 func (r *Run) compareReceipt(index int, receipt *types.Receipt) Result {
 	transfer := &r.Transfers[index]
 	paid, err := receipt.ParseTransfer(r.Genesis.Decimals)
-	hasSameID := err == nil && receipt.SecondaryID == ""
+	hasSameID := err == nil && receipt.ID == transfer.ID && HasSameKind(&paid, transfer)
 	hasSameAmount := hasSameID && paid.Amount == transfer.Amount
 	hasSameAccounts := paid.From == transfer.From && paid.To == transfer.To
 	if hasSameAmount && hasSameAccounts && paid.Memo == transfer.Memo {
@@ -119,6 +151,12 @@ func NewConflictProblem(receipt *types.Receipt) *client.Problem {
 func DescribeContent(receipt *types.Receipt) string {
 	if receipt.Operation != nil {
 		return fmt.Sprintf("%s by %s", receipt.Operation.Kind, receipt.Member)
+	}
+	if receipt.Kind.IsResolution() || receipt.Kind.IsMessage() {
+		action := types.Transfer{Kind: receipt.Kind, From: receipt.From, To: receipt.To, Memo: receipt.Memo}
+		payer, paymentID := action.GetSubject()
+		return fmt.Sprintf("%s by %s of the payment %q of %s",
+			FormatReason(receipt.Kind.String(), receipt.ReasonCode), receipt.Member, paymentID, payer)
 	}
 	description := fmt.Sprintf("%s from %v to %v", receipt.Amount, receipt.From, receipt.To)
 	if receipt.Memo != "" {

@@ -72,9 +72,11 @@ func (r *Run) selectUndecided(indexes []int) []int {
 }
 
 // ListRemaining returns a copy of the transfers at RemainingIndexes.
-func (r *Run) ListRemaining() []types.Transfer {
-	transfers := make([]types.Transfer, len(r.RemainingIndexes))
-	for position, index := range r.RemainingIndexes {
+func (r *Run) ListRemaining() []types.Transfer { return r.selectTransfers(r.RemainingIndexes) }
+
+func (r *Run) selectTransfers(indexes []int) []types.Transfer {
+	transfers := make([]types.Transfer, len(indexes))
+	for position, index := range indexes {
 		transfers[position] = r.Transfers[index]
 	}
 	return transfers
@@ -110,7 +112,7 @@ func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
 		for _, lookup := range lookups {
 			switch receipt := lookup.Receipt; {
 			case receipt == nil && !isPruned(&lookup):
-			case receipt != nil && receipt.ID == r.Transfers[index].ID: // It has settled since checkIDs.
+			case receipt != nil && receipt.ID == r.Transfers[index].ID: // It has an outcome since checkIDs.
 				return r.checkIDs(ctx, []int{index})
 			case r.omitConfirmedDigest(index, lookup.ID):
 			case receipt != nil:
@@ -204,13 +206,20 @@ func (r *Run) collectCauses() *table.RowErrors {
 // SendRemaining signs and sends the transfers at RemainingIndexes, and sets their results, also with an error.
 // onProgress is as for client.Client.Pay.
 func (r *Run) SendRemaining(ctx context.Context, key crypto.Signer, onProgress func(finishedCount int)) error {
-	if len(r.RemainingIndexes) == 0 {
+	return r.sendTransfers(ctx, key, r.RemainingIndexes, r.Client.Pay, onProgress)
+}
+
+// payFunc is client.Client.Pay or PayInOrder.
+type payFunc func(context.Context, crypto.Signer, []types.Transfer, func(finishedCount int)) ([]client.Outcome, error)
+
+func (r *Run) sendTransfers(ctx context.Context, key crypto.Signer, indexes []int, pay payFunc, onProgress func(finishedCount int)) error {
+	if len(indexes) == 0 {
 		return nil
 	}
-	outcomes, err := r.Client.Pay(ctx, key, r.ListRemaining(), onProgress)
+	outcomes, err := pay(ctx, key, r.selectTransfers(indexes), onProgress)
 	var contestedIndexes []int
 	for position := range outcomes {
-		index, outcome := r.RemainingIndexes[position], &outcomes[position]
+		index, outcome := indexes[position], &outcomes[position]
 		if r.Results[index] = newOutcomeResult(outcome); outcome.Error != nil || outcome.IsDuplicatePayment() {
 			contestedIndexes = append(contestedIndexes, index)
 		}

@@ -36,7 +36,7 @@ type Closing struct {
 
 // WriteOpening implements Format.
 func (*JSON) WriteOpening(output io.Writer, opening *client.StatementOpening) error {
-	return writeJSONFields(output, "{", Opening{opening, opening.IsProven}, `,"entries":[`)
+	return WriteJSONFields(output, "{", Opening{opening, opening.IsProven}, `,"entries":[`)
 }
 
 // WriteEntry implements Format.
@@ -49,16 +49,16 @@ func (s *JSON) WriteEntry(output io.Writer, entry *client.Entry) (err error) {
 	}
 	prefix := s.separator + "\n{"
 	s.separator = ","
-	return writeJSONFields(output, prefix, fields, "}")
+	return WriteJSONFields(output, prefix, fields, "}")
 }
 
 // WriteClosing implements Format.
 func (*JSON) WriteClosing(output io.Writer, closing *client.StatementClosing) error {
-	return writeJSONFields(output, "\n],", Closing{closing, closing.IsProven}, "}\n")
+	return WriteJSONFields(output, "\n],", Closing{closing, closing.IsProven}, "}\n")
 }
 
-// writeJSONFields writes object with prefix and suffix in place of its braces.
-func writeJSONFields(output io.Writer, prefix string, object any, suffix string) error {
+// WriteJSONFields writes object with prefix and suffix in place of its braces.
+func WriteJSONFields(output io.Writer, prefix string, object any, suffix string) error {
 	encoded, err := json.Marshal(object)
 	if err == nil {
 		_, err = fmt.Fprintf(output, "%s%s%s", prefix, encoded[1:len(encoded)-1], suffix)

@@ -158,6 +158,33 @@ func startMidnightNode(t *testing.T) {
 	t.Setenv("MARROW_MIDNIGHT", midnight.Format(time.RFC3339))
 }
 
+// startOpenPaymentsNode serves a chain whose block 1 opens holds and queued payments of member 0. Block 2 ends four.
+func startOpenPaymentsNode(t *testing.T) {
+	network := apitest.NewNetwork(t, testnet.Config{})
+	node := network.AddNode(apitest.Options{EditConfig: func(config *api.Config) { config.Explorer = explorer.NewHandler() }})
+	var payments []types.Transfer
+	addPayment := func(id string, kind types.ItemKind, amount uint64, duration time.Duration, priority uint8) {
+		payment := apitest.NewTransfer(id, amount)
+		payment.Kind, payment.Terms = kind, types.Terms{Deadline: types.NewDeadline(network.Now().Add(duration)), Priority: priority}
+		payments = append(payments, payment)
+	}
+	for _, id := range []string{"<b>open</b>", "accepted", "rejected"} {
+		addPayment(id, types.ItemHold, 10_00, time.Hour, 0)
+	}
+	addPayment("ignored", types.ItemHold, 10_00, network.Genesis.SlotDuration(), 0)
+	addPayment("canceled", types.ItemQueued, 2*testnet.DefaultBalance, time.Hour, 0)
+	for index := range 50 {
+		addPayment(fmt.Sprint("queued-", index), types.ItemQueued, 2*testnet.DefaultBalance, time.Hour, 0)
+	}
+	addPayment("urgent", types.ItemQueued, 2*testnet.DefaultBalance, time.Hour, 7)
+	network.FinalizeBlock(network.SignWithLifetime(time.Minute, payments...))
+	accept := types.NewAccept("member-1", "member-0", "accepted", 1)
+	reject := types.NewReject("member-1", "member-0", "rejected", testnet.Must(types.ParseReasonCode("AC04")), 1)
+	network.FinalizeBlock(network.SignTransfers(1, 1, accept, reject), network.SignTransfers(0, 1, types.NewCancel("member-0", "canceled", 1)))
+	t.Setenv("MARROW_OPEN_PAYMENTS_NODE", node.URL)
+	t.Setenv("MARROW_ACCEPT_ID", accept.ID)
+}
+
 func TestJavaScriptAgainstDevnet(t *testing.T) {
 	t.Setenv("CHROMIUM", testnet.Must(exec.LookPath(cmp.Or(os.Getenv("CHROMIUM"), "chromium"))))
 	binaryDirectory := t.TempDir()
@@ -170,6 +197,7 @@ func TestJavaScriptAgainstDevnet(t *testing.T) {
 	startRecoveringNode(t)
 	startGovernanceDevnet(t)
 	startMidnightNode(t)
+	startOpenPaymentsNode(t)
 	for name, suite := range map[string]struct {
 		directory, devnet string
 		scripts           []string

@@ -8,7 +8,7 @@ export const PAGE_SIZE = 50;
 const SEVERITY_BY_STATUS = {
   active: 'success', settled: 'success', enacted: 'success', open: 'warning', delayed: 'warning', suspended: 'error', failed: 'error',
   pending: 'warning', unbonding: 'warning', recovering: 'warning', expired: 'warning', not_voting: 'warning',
-  objected: 'warning', overruled: 'warning',
+  objected: 'warning', overruled: 'warning', reserved: 'warning', queued: 'warning', canceled: 'error', timed_out: 'error',
   slashed: 'error', rejected: 'error', halted: 'error', penalty: 'error', unreachable: 'error', disputed: 'error',
 };
 

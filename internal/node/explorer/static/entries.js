@@ -23,7 +23,7 @@ const BLOCK_COLUMNS = [['Time', (entry) => formatTime(entry.block_time)], ['Bloc
 /** Renders the `entries` of one block, or of `selector` ("acme/17" or "acme/*") with their blocks and signed amounts. */
 export const renderEntries = (entries, selector) => renderStackedTable(entries, [
   ...(selector ? BLOCK_COLUMNS : []),
-  ['Kind', (entry) => [renderBadge(entry.kind), entry.disputed && renderBadge('disputed')]],
+  ['Kind', (entry) => [renderBadge(entry.grouped ? 'offset' : entry.kind), entry.disputed && renderBadge('disputed')]],
   ['From', (entry) => renderAccountLink(entry.from)],
   ['To', (entry) => renderAccountLink(entry.to)],
   ['Amount', (entry) => renderAmount(entry, selector), 'number'],

@@ -8,6 +8,7 @@ import { renderAccount } from './pages/account.js';
 import { renderBlock, renderBlocks } from './pages/blocks.js';
 import { renderFork } from './pages/fork.js';
 import { renderMember, renderMembers } from './pages/members.js';
+import { renderHolds, renderQueue } from './pages/open-payments.js';
 import { renderOverview } from './pages/overview.js';
 import { renderPenalties, renderPenalty } from './pages/penalties.js';
 import { renderProposal, renderProposals } from './pages/proposals.js';
@@ -31,6 +32,8 @@ const PAGES = new Map(Object.entries({
   members: { renderPage: renderMembers, section: 'members', isSlow: true },
   member: { renderPage: renderMember, section: 'members', isSlow: true },
   account: { renderPage: renderAccount, section: 'members' },
+  holds: { renderPage: renderHolds, section: 'members' },
+  queue: { renderPage: renderQueue, section: 'members' },
   transfer: { renderPage: renderTransfer, section: 'members', isSlow: true },
   penalties: { renderPage: renderPenalties, section: 'penalties' },
   penalty: { renderPage: renderPenalty, section: 'penalties', isSlow: true },

@@ -6,6 +6,7 @@ import {
 import { createElement } from '../dom.js';
 import { renderEntries } from '../entries.js';
 import { formatNumber } from '../format.js';
+import { renderOpenPaymentLinks } from './open-payments.js';
 
 const DAY_MS = 86_400_000;
 const DOWNLOAD_TIMEOUT_MS = 600_000;
@@ -101,6 +102,7 @@ export async function renderAccount(parameters) {
   const statementPath = [...ownerPath, 'statement'];
   const current = await fetchDocument(ownerPath);
   const [page, opening, closing] = dateError ? [] : await fetchRange(account, statementPath, parameters);
+  const hasReserved = current.available !== undefined && current.available !== current.balance;
   const hasRangeStarted = Date.parse(current.block_time) >= Date.parse(from);
   const hasRangeEnded = Date.parse(current.block_time) >= Date.parse(to) + DAY_MS;
   return [
@@ -108,6 +110,9 @@ export async function renderAccount(parameters) {
     renderTiles({
       Member: isWildcard && renderMemberLink(member),
       Balance: !isWildcard && formatNumber(current.balance),
+      Reserved: hasReserved && formatNumber(current.reserved),
+      Available: hasReserved && formatNumber(current.available),
+      'Open payments': member !== 'deposit' && renderOpenPaymentLinks(account),
       'At block': renderBlockLink(current.height),
       [hasRangeStarted ? 'Opening balance' : 'Opening balance so far']: opening,
       [hasRangeEnded ? 'Closing balance' : 'Closing balance so far']: closing,

@@ -66,6 +66,8 @@ export async function renderBlock(parameters) {
       Transactions: formatCount(block, 'transaction_count'),
       Settled: formatCount(block, 'settled_count'),
       Rejected: formatCount(block, 'rejected_count'),
+      Opened: block.counts?.opened_count > 0 && formatCount(block, 'opened_count'),
+      Closed: block.counts?.closed_count > 0 && formatCount(block, 'closed_count'),
       Penalties: formatCount(block, 'penalty_count'),
     }),
     renderHeader(block),

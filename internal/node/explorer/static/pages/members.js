@@ -6,6 +6,7 @@ import {
 import { createElement } from '../dom.js';
 import { formatNumber } from '../format.js';
 import { renderOperation } from '../operation.js';
+import { renderOpenPaymentLinks } from './open-payments.js';
 import { renderValidatorStatus } from './validators.js';
 
 export async function renderMembers(parameters) {
@@ -26,13 +27,14 @@ export async function renderMember(parameters) {
   const member = await fetchDocument(['members', parameters.name]);
   const { start, end, pager } = selectPage('member', parameters, member.account_count);
   const accounts = Array.from({ length: end - start }, (_, offset) => `${member.name}/${start + offset}`);
-  const [{ balances, height }, { validators }] = await Promise.all([fetchDocument(['balances'], {}, { body: { accounts } }), fetchDocument(['validators'])]);
+  const [{ balances, reserved, height }, { validators }] = await Promise.all([fetchDocument(['balances'], {}, { body: { accounts } }), fetchDocument(['validators'])]);
   return [
     renderTitle(`Member ${member.name} `, member.suspended && renderBadge('suspended')),
     renderCard('', renderFields({
       Accounts: formatNumber(member.account_count),
       'At block': renderBlockLink(height),
       'All entries': renderAccountLink(`${member.name}/*`),
+      'Open payments': renderOpenPaymentLinks(`${member.name}/*`),
       'Owner key': renderCode(member.owner_key),
       'Payment keys': member.payment_keys.length > 0 ? member.payment_keys.map((key) => createElement('div', {}, renderCode(key))) : 'None',
       'Decryption key': member.decryption_key ? renderCode(member.decryption_key) : 'None',
@@ -46,6 +48,7 @@ export async function renderMember(parameters) {
     renderCard('Balances', renderTable([...accounts.keys()], [
       ['Account', (index) => renderAccountLink(accounts[index])],
       ['Balance', (index) => formatNumber(balances[index]), 'number'],
+      ...(reserved?.some((amount) => /[1-9]/.test(amount)) ? [['Reserved', (index) => formatNumber(reserved[index]), 'number']] : []),
     ], 'No accounts.'), pager),
   ];
 }

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"marlowe.example/marrow/types"
+)
+
+// SelectDeadline returns the deadline of a hold or a queued payment that lasts duration: from now, or from the latest
+// block time if that is ahead of the local clock. That time is verified, so a node cannot prolong a hold.
+func (c *Client) SelectDeadline(ctx context.Context, duration time.Duration) (types.Deadline, error) {
+	if c.config.Genesis == nil {
+		return 0, ErrNoGenesis
+	}
+	var blockTime time.Time
+	err := c.retry(ctx, func(current *attempt) error {
+		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+		if err != nil || time.Until(status.Finalized.BlockTime) <= 0 {
+			return err
+		}
+		header, err := c.fetchFinalHeader(ctx, current, status.Finalized.Height)
+		if err == nil {
+			blockTime = c.config.Genesis.SlotEnd(header.Slot)
+		}
+		return err
+	})
+	now := time.Now()
+	return types.NewDeadline(now.Add(max(blockTime.Sub(now), 0) + duration)), err
+}

@@ -1,0 +1,288 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/proofcmd"
+	"marlowe.example/marrow/internal/node/api/apitest"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// unfundedAmount exceeds every opening balance.
+const unfundedAmount = "1500000.00"
+
+// openPaymentFixture has member 0 pay member 1.
+type openPaymentFixture struct {
+	*reportingFixture
+	// payerFlag and payeeFlag name the keys, and payFlags are those of "marrow pay".
+	payerFlag, payeeFlag, payFlags string
+}
+
+func newOpenPaymentFixture(t *testing.T) *openPaymentFixture {
+	f, payFlags := newPayingFixture(t)
+	return &openPaymentFixture{f, f.formatKeyFlag(0), f.formatKeyFlag(1), payFlags}
+}
+
+func (f *reportingFixture) formatKeyFlag(memberIndex int) string {
+	return " --key " + f.writeKey(f.network.MemberKeys[memberIndex])
+}
+
+// openPayment requires that the transfer with id and flags stays open.
+func (f *openPaymentFixture) openPayment(id, flags string) {
+	f.Helper()
+	f.runCommand(app.ExitOpenPayment, "transfer --to member-1 --id "+id+" "+flags+f.payerFlag)
+}
+
+// fundPayer gives account 0 of member 0 a second opening balance.
+func (f *openPaymentFixture) fundPayer() {
+	f.runCommand(app.ExitSuccess, "transfer --to member-0 --from member-1/1 --amount 1000000"+f.formatKeyFlag(1))
+}
+
+// requireStatus checks the status and the exit code that "receipt", and "verify" for its file, give to id.
+func (f *openPaymentFixture) requireStatus(id string, expected types.Status, expectedCode int) {
+	f.Helper()
+	path := filepath.Join(f.TempDir(), "receipt.json")
+	f.requireOutput(expectedCode, "receipt member-0 "+id+" --json --receipt "+path, fmt.Sprintf(`"status": %q`, expected))
+	code := app.ExitSuccess
+	if err := runOffline(f.T, withCommonFlags(proofcmd.NewVerifyCommand), path+" --genesis "+f.writeGenesisFile()); err != nil {
+		if code = app.GetExitCode(err); !strings.Contains(err.Error(), "the receipt proves") {
+			f.Errorf("the receipt of %q does not verify: %v", id, err)
+		}
+	}
+	apitest.AssertEqual(f.T, "exit code of verify for "+id, code, expectedCode)
+}
+
+func (f *openPaymentFixture) listIDs(commandLine string) string {
+	f.Helper()
+	var list client.OpenPaymentList
+	testnet.Must(0, json.Unmarshal([]byte(f.runCommand(app.ExitSuccess, commandLine+" --json")), &list))
+	var ids []string
+	for _, payment := range list.Payments {
+		ids = append(ids, payment.ID)
+	}
+	return strings.Join(ids, " ")
+}
+
+func TestEachEndOfAHoldHasItsExitCodeAndReceipt(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	for _, id := range []string{"accepted", "rejected", "ignored"} {
+		f.openPayment(id, "--amount 10 --hold 10m")
+		f.requireStatus(id, types.StatusReserved, app.ExitOpenPayment)
+	}
+	f.openPayment("accepted", "--amount 10")
+	for _, selector := range []string{"member-0/0", "member-0/*"} {
+		f.requireOutput(app.ExitSuccess, "balance --json "+selector, `"reserved": "30.00"`)
+	}
+	f.requireOutput(app.ExitSuccess, "balance --json member-0/0", `"available": "999970.00"`)
+	apitest.AssertEqual(t, "holds of the payee", f.listIDs("holds member-1/*"), "accepted rejected ignored")
+	apitest.AssertEqual(t, "outgoing holds of the payee", f.listIDs("holds member-1/* --outgoing"), "")
+	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile([]byte("id,to,amount\nall,member-1,999971\n"))+f.payFlags, "has 999970.00")
+	f.requireOutput(app.ExitOpenPayment, "return member-0 accepted"+f.payeeFlag, "is reserved")
+	f.requirePaidAmount(0)
+
+	for _, expectedText := range []string{`"first_height"`, `"repeated": true`} {
+		f.requireOutput(app.ExitSuccess, "accept member-0 accepted --json"+f.payeeFlag, expectedText)
+		f.requireOutput(app.ExitSuccess, "reject member-0 rejected --reason AC04 --json"+f.payeeFlag, expectedText)
+	}
+	f.network.FinalizeBlockAfter(10*time.Minute, nil)
+	f.requireStatus("accepted", types.StatusSettled, app.ExitSuccess)
+	f.requireStatus("rejected", types.StatusRejected, app.ExitFailure)
+	f.requireStatus("ignored", types.StatusTimedOut, app.ExitFailure)
+	f.requireOutput(app.ExitFailure, "transfer --to member-1 --id rejected --amount 10 --hold 1m"+f.payerFlag, "rejected_by_payee AC04")
+	f.requireOutput(app.ExitFailure, "accept member-0 rejected"+f.payeeFlag, "the payment is rejected")
+	f.requireOutput(app.ExitFailure, "accept member-0 ignored"+f.payeeFlag, "the payment is timed_out")
+	f.requireOutput(app.ExitFailure, "reject member-0 accepted --reason AC04"+f.payeeFlag, "the payment is settled")
+	f.requireOutput(app.ExitSuccess, "balance --json member-0/0", `"reserved": "0.00"`)
+	f.runCommand(app.ExitSuccess, "return member-0 accepted --amount 4"+f.payeeFlag)
+	f.requirePaidAmount(6_00)
+}
+
+func TestResolutionOfAnotherPaymentSendsNothing(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.openPayment("hold", "--amount 10 --hold 10m")
+	f.openPayment("queued", "--queue 10m --amount "+unfundedAmount)
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		apitest.AssertEqual(t, "a request is a submission", isPaymentSubmission(r), false)
+		node.ServeHTTP(w, r)
+	})
+	for commandLine, expectedText := range map[string]string{
+		"accept member-0 hold" + f.payerFlag: "only the payee", "cancel hold" + f.payerFlag: "is not a queued",
+		"accept member-0 queued" + f.payeeFlag: "is not a hold", "cancel member-0 queued" + f.payeeFlag: "only the payer",
+	} {
+		f.requireOutput(app.ExitFailure, commandLine, expectedText)
+	}
+	f.requireOutput(app.ExitUnknownOutcome, "accept member-0 absent"+f.payeeFlag, "is unknown")
+	f.requireOutput(app.ExitUsage, "transfer --to member-1 --amount 1 --priority 1"+f.payerFlag, "needs --queue")
+}
+
+func TestAcceptReportsATimeoutThatPrecedesIt(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.openPayment("late", "--amount 10 --hold 20s")
+	f.runBeforeRequest(isPaymentSubmission, func(*reportingFixture) { f.network.FinalizeBlockAfter(30*time.Second, nil) })
+	f.requireOutput(app.ExitFailure, "accept member-0 late --json"+f.payeeFlag, `"status": "timed_out"`)
+	f.requirePaidAmount(0)
+}
+
+func TestQueueSettlesByPriorityAndEndsByCancellationOrTimeout(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.requireOutput(app.ExitSuccess, "transfer --to member-1 --amount 1 --queue 10m"+f.payerFlag, "settled at height")
+	for _, flags := range []string{"low --priority 0", "canceled --priority 9", "high --priority 5"} {
+		f.openPayment(flags, "--queue 10m --amount "+unfundedAmount)
+	}
+	f.requireStatus("low", types.StatusQueued, app.ExitOpenPayment)
+	apitest.AssertEqual(t, "the queue", f.listIDs("queue member-0/0"), "canceled high low")
+	apitest.AssertEqual(t, "the start of the queue", f.listIDs("queue member-1/0 --incoming --limit 2"), "canceled high")
+	f.requireOutput(app.ExitSuccess, "queue member-0/0 --csv", "member-0/0,member-1/0,"+unfundedAmount+",9,")
+	f.requireOutput(app.ExitOpenPayment, "receipt member-0 low --wait --timeout 1s", "queued at height")
+	f.runCommand(app.ExitSuccess, "cancel canceled"+f.payerFlag)
+	f.requireOutput(app.ExitSuccess, "cancel member-0 canceled --json"+f.payerFlag, `"repeated": true`)
+	f.fundPayer()
+	f.network.FinalizeBlockAfter(10*time.Minute, nil)
+	f.requireStatus("high", types.StatusSettled, app.ExitSuccess)
+	f.requireStatus("canceled", types.StatusCanceled, app.ExitFailure)
+	f.requireStatus("low", types.StatusTimedOut, app.ExitFailure)
+	f.requireOutput(app.ExitFailure, "cancel high"+f.payerFlag, "the payment is settled")
+	f.requirePaidAmount(1_500_001_00)
+}
+
+func isWaitForFinalOutcomes(request *http.Request) bool {
+	return request.URL.Path == "/v1/stream/final-outcomes"
+}
+
+func TestWaitEndsWithTheFinalOutcome(t *testing.T) {
+	const transferFlags = " --to member-1 --id rent --queue 10m --amount " + unfundedAmount
+	for name, formatCommand := range map[string]func(*openPaymentFixture) string{
+		"transfer": func(f *openPaymentFixture) string { return "transfer" + transferFlags + f.payerFlag },
+		"submit":   func(f *openPaymentFixture) string { return "submit " + f.signTransaction(transferFlags+f.payerFlag) },
+		"pay": func(f *openPaymentFixture) string {
+			return "pay --queue 10m " + f.writeFile([]byte("id,to,amount\nrent,member-1,"+unfundedAmount+"\n")) + f.payFlags
+		},
+		"receipt": func(f *openPaymentFixture) string {
+			f.runCommand(app.ExitOpenPayment, "submit "+f.signTransaction(transferFlags+f.payerFlag))
+			return "receipt member-0 rent"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newOpenPaymentFixture(t)
+			commandLine := formatCommand(f)
+			f.runBeforeRequest(isWaitForFinalOutcomes, func(other *reportingFixture) { (&openPaymentFixture{reportingFixture: other}).fundPayer() })
+			f.runCommand(app.ExitSuccess, commandLine+" --wait --timeout 30s")
+			f.requirePaidAmount(1_500_000_00)
+		})
+	}
+}
+
+func TestGridlockInTheFirstBlockIsReportedAsSettled(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.openPayment("there", "--queue 10m --amount "+unfundedAmount)
+	f.requireOutput(app.ExitSuccess, "transfer --to member-0 --id back --queue 10m --amount "+unfundedAmount+f.payeeFlag, "settled at height")
+	for _, selector := range []string{"member-0/0", "member-0/*", "member-1/0"} {
+		apitest.AssertEqual(t, "entries in CSV", strings.Count(f.runCommand(app.ExitSuccess, "statement --csv "+selector), unfundedAmount), 2)
+		apitest.AssertEqual(t, "entries in camt.053", strings.Count(f.runCommand(app.ExitSuccess, "statement --format camt.053 "+selector), "<Ntry>"), 2)
+	}
+}
+
+func TestRerunOfAQueuedFileReportsTheLatestStatuses(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	path := f.writeFile([]byte("id,to,amount\nfunded,member-1,1\nlarge,member-1," + unfundedAmount + "\ncanceled,member-1,2\nlast,member-1," + unfundedAmount + "\n"))
+	requireRun := func(expectedCode int, flags, expectedStatuses string) {
+		t.Helper()
+		f.runCommand(expectedCode, "pay "+path+flags+f.payFlags)
+		var statuses []string
+		for _, line := range strings.Fields(string(testnet.Must(os.ReadFile(path + ".results.csv"))))[1:] {
+			statuses = append(statuses, strings.Split(line, ",")[6])
+		}
+		apitest.AssertEqual(t, "statuses", strings.Join(statuses, " "), expectedStatuses)
+	}
+	f.runCommand(app.ExitSuccess, "pay --dry-run --queue 10m "+path+f.payFlags)
+	requireRun(app.ExitOpenPayment, " --queue 10m", "settled queued queued queued")
+	f.runCommand(app.ExitSuccess, "cancel canceled"+f.payerFlag)
+	requireRun(app.ExitOpenPayment, "", "settled queued canceled queued")
+	f.fundPayer()
+	f.network.FinalizeBlockAfter(10*time.Minute, nil)
+	requireRun(app.ExitFailure, " --queue 1h", "settled settled canceled timed_out")
+	f.requirePaidAmount(1_500_001_00)
+}
+
+func TestQueuedFileKeepsItsOrderAcrossTransactions(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	const fundedCount, rowCount = 1000, 4000
+	rows, queuedIDs := "id,to,amount\n", []string{}
+	for index := range rowCount {
+		if rows += fmt.Sprintf("row-%d,member-1,1000\n", index); index >= fundedCount {
+			queuedIDs = append(queuedIDs, fmt.Sprint("row-", index))
+		}
+	}
+	f.requireOutput(app.ExitOpenPayment, "pay --json --queue 10m "+f.writeFile([]byte(rows))+f.payFlags, `"settled_count": 1000`)
+	apitest.AssertEqual(t, "the queue has the order of the file", f.listIDs("queue member-0/0") == strings.Join(queuedIDs, " "), true)
+}
+
+func TestStatusReportOfOpenPayments(t *testing.T) {
+	for name, format := range map[string]func(string, ...testPayment) []byte{"pacs.002": formatPacs008, "pain.002": formatPain001} {
+		t.Run(name, func(t *testing.T) {
+			f := newOpenPaymentFixture(t)
+			requireReport := func(expectedCode int, message []byte, flags, expected string) {
+				t.Helper()
+				path := f.writeFile(message)
+				f.runCommand(expectedCode, "pay "+path+flags+f.payFlags)
+				actual := parseStatuses(testnet.Must(os.ReadFile(path + ".results.xml")))
+				apitest.AssertEqual(t, "statuses", strings.Join(actual, " "), expected)
+			}
+			newPayments := func(firstNumber int, amount string) (payments []testPayment) {
+				for number := firstNumber; number < firstNumber+3; number++ {
+					payments = append(payments, testPayment{endToEndID: fmt.Sprint("E2E-", number), uetrNumber: number, amount: amount})
+				}
+				return payments
+			}
+			holds, queued := format("holds", newPayments(1, "")...), format("queued", newPayments(4, unfundedAmount)...)
+			requireReport(app.ExitOpenPayment, holds, " --hold 10m", "ACSP ACSP ACSP")
+			requireReport(app.ExitOpenPayment, queued, " --queue 10m", "PDNG PDNG PDNG")
+			// In pain.001, the UETR is a secondary ID.
+			f.requireStatus(formatUETR(1), types.StatusReserved, app.ExitOpenPayment)
+			f.runCommand(app.ExitSuccess, "accept member-0 "+formatUETR(1)+f.payeeFlag)
+			f.runCommand(app.ExitSuccess, "reject member-0 --reason AC04 "+formatUETR(2)+f.payeeFlag)
+			f.runCommand(app.ExitSuccess, "cancel "+formatUETR(5)+f.payerFlag)
+			f.fundPayer()
+			f.network.FinalizeBlockAfter(10*time.Minute, nil)
+			requireReport(app.ExitFailure, holds, " --hold 10m", "ACSC RJCT/AC04 RJCT/AB05")
+			requireReport(app.ExitFailure, queued, " --queue 10m", "ACSC RJCT/DS02 RJCT/AB03")
+			f.requireStatus(formatUETR(1), types.StatusSettled, app.ExitSuccess)
+			f.requireStatus(formatUETR(3), types.StatusTimedOut, app.ExitFailure)
+			f.requirePaidAmount(1_500_900_00)
+		})
+	}
+}
+
+func TestRowWithTheSecondaryIDOfAnEndedHoldIsAConflict(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	hold := apitest.NewTransfer("primary", 900_00, "secondary")
+	hold.Kind, hold.Deadline = types.ItemHold, types.NewDeadline(f.network.Now().Add(time.Hour))
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, hold))
+	f.runCommand(app.ExitSuccess, "accept member-0 secondary"+f.payeeFlag)
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRow("secondary", ""))+f.payFlags, "id_conflict")
+	f.requireOutput(app.ExitFailure, "transfer --id secondary --to member-1 --amount 900"+f.payerFlag, "id_conflict")
+}
+
+func TestWatchShowsAHoldOnlyAsANotice(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.openPayment("order", "--amount 10 --hold 10m")
+	f.runCommand(app.ExitSuccess, "accept member-0 order"+f.payeeFlag)
+	const command = "watch member-1/* --timeout 1s"
+	for _, test := range []struct {
+		flags, text   string
+		expectedCount int
+	}{{"", "(+10.00)", 1}, {"", "order", 2}, {" --json", `"order"`, 1}, {" --json --notices", `"status":"reserved"`, 1}} {
+		output := f.runCommand(app.ExitSuccess, command+test.flags)
+		apitest.AssertEqual(t, "count of "+test.text+" in "+output, strings.Count(output, test.text), test.expectedCount)
+	}
+}
