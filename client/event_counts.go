@@ -116,7 +116,7 @@ func (e *eventCounter) endList(ctx context.Context, height uint64, needsProof bo
 		isProven = e.isCounted
 	}
 	if err == nil && needsProof && !isProven {
-		err = fmt.Errorf("%w: the events end at height %d, for which no state root proves their count", ErrInvalidResponse, height)
+		err = NewProblem(CodeNotReady, "the events end at height %d, for which the node has no proof of their count", height)
 	}
 	if err != nil || !e.isCounted {
 		return "", err

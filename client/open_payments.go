@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -10,6 +11,8 @@ import (
 
 	"marlowe.example/marrow/types"
 )
+
+var errListOutdated = errors.New("the list is older than every proof of balances")
 
 // OpenPaymentQuery selects the holds or the queued payments of an account or a member.
 type OpenPaymentQuery struct {
@@ -41,24 +44,39 @@ func (q *OpenPaymentQuery) getListedAccount(payment *Event) types.Account {
 // ListOpenPayments returns a page of open payments. With Config.Genesis, it proves that each has opened as listed.
 // That it is still open, and that none is missing, is the node's word unless the result has IsProven.
 func (c *Client) ListOpenPayments(ctx context.Context, query OpenPaymentQuery) (*OpenPaymentList, error) {
-	list, err := callChecked(ctx, c, "/v1/open-payments?"+query.encode(), nil, func(_ *attempt, list *OpenPaymentList) error {
-		return markInvalid(query.checkList(list))
-	})
-	if err != nil || !c.verifiesEntries() {
-		return list, err
+	list, err := c.readOpenPayments(ctx, &query)
+	if errors.Is(err, errListOutdated) {
+		// The proof has raised verifiedHeight, which the next list must reach.
+		list, err = c.readOpenPayments(ctx, &query)
 	}
-	notices := slices.Clone(list.Payments)
-	slices.SortFunc(notices, compareArrivals)
-	scope := newEntryScope(EntryQuery{Account: query.Account, Member: query.Member, includesNotices: true})
-	scope.maxHeight = list.Height
-	err = c.verifyEntries(ctx, notices, scope)
-	if err == nil && query.Kind == types.ItemHold && !query.IsIncoming && query.Cursor == "" && list.NextCursor == "" {
-		list.IsProven, err = c.verifyReservedSum(ctx, scope.selector, list)
-	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errListOutdated) {
 		return nil, err
 	}
+	if c.verifiesEntries() {
+		notices := slices.SortedFunc(slices.Values(list.Payments), compareArrivals)
+		scope := newEntryScope(EntryQuery{Account: query.Account, Member: query.Member, includesNotices: true})
+		scope.maxHeight, scope.openDetails = list.Height, nil
+		if err := c.verifyEntries(ctx, notices, scope); err != nil {
+			return nil, err
+		}
+	}
 	return list, nil
+}
+
+// readOpenPayments checks the list, except for the proofs of its payments. It returns the list with errListOutdated too.
+func (c *Client) readOpenPayments(ctx context.Context, query *OpenPaymentQuery) (*OpenPaymentList, error) {
+	minHeight := c.verifiedHeight.Load()
+	list, err := callChecked(ctx, c, "/v1/open-payments?"+query.encode(), nil, func(_ *attempt, list *OpenPaymentList) error {
+		if list.Height < minHeight {
+			return fmt.Errorf("%w: the payments are those of height %d, expected at least %d", ErrInvalidResponse, list.Height, minHeight)
+		}
+		return markInvalid(query.checkList(list))
+	})
+	hasAllHolds := err == nil && query.Kind == types.ItemHold && !query.IsIncoming && query.Cursor == "" && list.NextCursor == ""
+	if hasAllHolds && c.verifiesEntries() {
+		list.IsProven, err = c.verifyReservedSum(ctx, buildSelector(query.Account, query.Member), list)
+	}
+	return list, err
 }
 
 func compareArrivals(left, right Event) int {
@@ -92,15 +110,14 @@ func (c *Client) verifyReservedSum(ctx context.Context, selector types.AccountSe
 	}
 	prover, listedSum := balanceProver{client: c, selector: selector, isSummed: true}, uint64(0)
 	for index := range list.Payments {
-		amount, _ := types.ParseAmount(list.Payments[index].Amount, c.config.Genesis.Decimals) // It is proven.
+		amount, _ := types.ParseAmount(list.Payments[index].Amount, c.config.Genesis.Decimals) // Its proof fails for an invalid one.
 		listedSum += amount
 	}
 	if hasProof, err := prover.ensureProof(ctx, header); !hasProof {
 		return false, err
 	}
 	if header.Height < prover.proven.FirstHeight {
-		const format = "%w: the holds are those of height %d, but block %d is final"
-		return false, fmt.Errorf(format, ErrInvalidResponse, header.Height, prover.proven.LastHeight+1)
+		return false, errListOutdated
 	}
 	state, err := prover.computeState(ctx, header)
 	if err != nil {
