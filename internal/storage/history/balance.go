@@ -28,14 +28,14 @@ func ApplyEntry(balance uint64, account types.Account, entry *types.Entry) uint6
 // ComputeBalance returns account's balance before the entry position at. It
 // starts from anchor, usually the ledger's current balance, so it needs only the
 // history between the two and works on a node that prunes or backfills.
-func (x *Index) ComputeBalance(account types.Account, at Position, anchor Balance) (uint64, error) {
+func (x *entryQueries) ComputeBalance(account types.Account, at Position, anchor Balance) (uint64, error) {
 	amounts := []uint64{anchor.Amount}
 	err := x.ComputeBalances(account, at, anchor.Height, amounts)
 	return amounts[0], err
 }
 
 // computeLocalBalances is ComputeBalances without the archive nodes.
-func (x *Index) computeLocalBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
+func (x *entryQueries) computeLocalBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
 	// The ledger commits a block shortly before it is published.
 	ctx, cancel := context.WithTimeout(context.Background(), x.genesis.SlotDuration())
 	defer cancel()
@@ -64,11 +64,11 @@ func (x *Index) computeLocalBalances(first types.Account, at Position, anchorHei
 }
 
 // applyChunkPrefix returns the chunk of end, and applies its entries before end to amounts.
-func (x *Index) applyChunkPrefix(first types.Account, end Position, amounts []uint64) (chunk int, _ error) {
+func (x *entryQueries) applyChunkPrefix(first types.Account, end Position, amounts []uint64) (chunk int, _ error) {
 	if end.Index == 0 {
 		return 0, nil
 	}
-	reader := entryReader{blockReader: blockReader{index: x}, Selection: Selection{Accounts: types.SelectMember(first.Member), OmitsItemFields: true}}
+	reader := x.newEntryReader(Selection{Accounts: types.SelectMember(first.Member), OmitsItemFields: true})
 	defer reader.releaseBuffers()
 	if err := reader.seekBlock(end.Height); err != nil {
 		return 0, err

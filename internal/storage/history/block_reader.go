@@ -15,7 +15,7 @@ const windowGrowth = 8
 // blockReader reads parts of blocks for one query. It caches one block's layout,
 // one group and some items, so ascending reads cost each of them once.
 type blockReader struct {
-	index  *Index
+	index  *blockQueries
 	layout *blockLayout
 	// remote, unless nil, has the items that the archive nodes supply one by one.
 	remote *outcomeFetcher

@@ -14,6 +14,9 @@ import (
 
 var errScanStopped = errors.New("the consumer stopped the scan")
 
+// entryQueries scans entries and computes balances, from the index, the own member's kept entries or the archive nodes.
+type entryQueries struct{ *blockQueries }
+
 // Selection says what a scan yields.
 type Selection struct {
 	// Accounts selects the entries that debit or credit one of them, and the notices from or to one.
@@ -30,22 +33,22 @@ func (s *Selection) matches(entry *types.Entry) bool {
 // ScanForward yields, in order, the entries of selection from the entry position from through lastHeight, or
 // through the finalized height if that is lower. It ends after an error, and never skips a missing block.
 // While the consumer runs, it holds at most one batch, and no lock.
-func (x *Index) ScanForward(selection Selection, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) ScanForward(selection Selection, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{Selection: selection, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
 }
 
 // ScanSelected is ScanForward for the complete entries of selector.
-func (x *Index) ScanSelected(selector types.AccountSelector, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) ScanSelected(selector types.AccountSelector, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.ScanForward(Selection{Accounts: selector}, from, lastHeight)
 }
 
 // ScanBackward yields, newest first, the entries of selection that precede the position before, down to firstHeight.
-func (x *Index) ScanBackward(selection Selection, before Position, firstHeight uint64) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) ScanBackward(selection Selection, before Position, firstHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{Selection: selection, direction: table.Backward, bound: before, heights: interval.New(firstHeight, before.Height)})
 }
 
 // ScanPenalties is ScanSelected for the penalties through the finalized height.
-func (x *Index) ScanPenalties(from Position) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) ScanPenalties(from Position) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{selectsPenalties: true, direction: table.Forward, bound: from, heights: interval.New(from.Height, math.MaxUint64)})
 }
 
@@ -58,9 +61,9 @@ type scanQuery struct {
 	heights interval.Range
 }
 
-func (x *Index) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
-		scanner := entryScanner{query, entryReader{blockReader: blockReader{index: x}, Selection: query.Selection}, yield}
+		scanner := entryScanner{query, x.newEntryReader(query.Selection), yield}
 		defer scanner.reader.releaseBuffers()
 		heights := query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
 		var err error
@@ -135,9 +138,15 @@ func (s *entryScanner) visitChunk(position uint64) error {
 // entryReader reads the entries of a Selection.
 type entryReader struct {
 	blockReader
+	queries *entryQueries
 	Selection
 	selected []types.BlockItem
 	entries  []types.Entry
+}
+
+// newEntryReader requires a call of releaseBuffers.
+func (x *entryQueries) newEntryReader(selection Selection) entryReader {
+	return entryReader{blockReader: blockReader{index: x.blockQueries}, queries: x, Selection: selection}
 }
 
 // readChunk returns the selected entries of a chunk of the current block, which is at
@@ -191,7 +200,7 @@ func (r *entryReader) readLaterEntries(height uint64, pageIndex int) ([]types.En
 	if err != nil || r.OmitsItemFields || len(payments) == 0 {
 		return r.entries, err
 	}
-	openings, err := r.index.ReadOpenings(payments)
+	openings, err := r.queries.ReadOpenings(payments)
 	for index := range openings {
 		r.entries[index].CopyItemFields(&openings[index])
 	}

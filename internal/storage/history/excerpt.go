@@ -11,7 +11,7 @@ const maxCachedDetailsTrees = 4
 
 // ReadExcerpt returns the results of the block at height, and the proof of the details of the items at the ascending entryIndexes.
 // That is their batches if the block has no DetailsTree or is archived. It adds no batch once those have maxBatchBytes.
-func (x *Index) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes int) (*types.BlockExcerpt, error) {
+func (x *blockQueries) ReadExcerpt(height uint64, entryIndexes []uint32, maxBatchBytes int) (*types.BlockExcerpt, error) {
 	if x.getRemoteHeights().Contains(height) {
 		if excerpt, err := x.fetchRemoteExcerpt(height, entryIndexes); excerpt != nil || err != nil {
 			return excerpt, err
@@ -59,7 +59,7 @@ func (r *blockReader) addDetailsProof(excerpt *types.BlockExcerpt, entryIndexes 
 }
 
 // readDetailsTree hashes the details of a stored block once for all members that ask for their proofs.
-func (x *Index) readDetailsTree(height uint64) (*types.DetailsTree, error) {
+func (x *blockQueries) readDetailsTree(height uint64) (*types.DetailsTree, error) {
 	build := sync.OnceValues(func() (*types.DetailsTree, error) {
 		block, err := x.readStoredBlock(height)
 		if err != nil {
@@ -75,22 +75,6 @@ func (x *Index) readDetailsTree(height uint64) (*types.DetailsTree, error) {
 		x.detailsTrees.Remove(height)
 	}
 	return tree, err
-}
-
-// readStoredBlock returns the block at height from memory or from the store. It is read-only.
-func (x *Index) readStoredBlock(height uint64) (*types.Block, error) {
-	if recent := x.published.findRecent(height); recent != nil {
-		return recent.Block, nil
-	}
-	return x.source.ReadBlock(height)
-}
-
-// ReadBlock returns the finalized block at height, from wherever it is. It is read-only.
-func (x *Index) ReadBlock(height uint64) (*types.Block, error) {
-	if recent := x.published.findRecent(height); recent != nil {
-		return recent.Block, nil
-	}
-	return x.blockFetcher.ReadBlock(height)
 }
 
 func (r *blockReader) readResults() (*types.Results, error) {

@@ -27,12 +27,13 @@ var ErrBodyMissing = fmt.Errorf("%w: it has only the block's IDs", ErrUnavailabl
 // Index is the history index. It is safe for concurrent use.
 //
 // It consists of components, each of which uses only those that are listed after it. Its own methods
-// are the queries and tasks that combine several.
+// start and stop the tasks, prune, and answer the queries of other nodes.
 type Index struct {
+	*entryQueries
+	*outcomeQueries
+	*blockQueries
 	*idImporter
 	*idListStore
-	*partitionReader
-	*blockFetcher
 	*idSearcher
 	*ownArchive
 	*merger
@@ -43,8 +44,6 @@ type Index struct {
 	workers sync.WaitGroup
 	// archivingMutex serializes the archiving of groups.
 	archivingMutex sync.Mutex
-	// detailsTrees is keyed by height.
-	detailsTrees *lru.Cache[uint64, func() (*types.DetailsTree, error)]
 }
 
 // newIndex connects the components. The index has no manifest and no tasks yet.
@@ -59,11 +58,10 @@ func newIndex(env *environment) *Index {
 	x.indexer = &indexer{catalog: x.catalog, published: publishedBlocks{limits: env.options.limits, height: tip.Height}}
 	x.merger, x.ownArchive = &merger{x.catalog}, &ownArchive{catalog: x.catalog}
 	x.idSearcher = &idSearcher{indexer: x.indexer}
-	x.blockFetcher = &blockFetcher{ownArchive: x.ownArchive}
-	x.partitionReader = &partitionReader{indexer: x.indexer, blocks: x.blockFetcher}
+	x.blockQueries = newBlockQueries(x.indexer, &blockFetcher{ownArchive: x.ownArchive})
+	x.entryQueries, x.outcomeQueries = &entryQueries{x.blockQueries}, &outcomeQueries{x.blockQueries, x.idSearcher}
 	x.idListStore = &idListStore{ownArchive: x.ownArchive}
 	x.archivedPages, _ = lru.New[IDPageRequest, []byte](maxCachedPages) // Only a size below 1 fails.
-	x.detailsTrees, _ = lru.New[uint64, func() (*types.DetailsTree, error)](maxCachedDetailsTrees)
 	x.idImporter = &idImporter{indexer: x.indexer, lists: x.idListStore, remoteState: &x.remote}
 	return x
 }

@@ -45,16 +45,16 @@ func (q *itemProofQuery) getHeights() interval.Range {
 }
 
 func (q *itemProofQuery) answer(x *Index) (codec.Value, error) {
-	proof, err := q.buildProof(x.lifetime, x)
+	proof, err := q.buildProof(x.lifetime, x.outcomeQueries)
 	return &proof, err
 }
 
 // buildProof reads the disk and the own archive.
-func (q *itemProofQuery) buildProof(ctx context.Context, x *Index) (proof itemproof.Proof, _ error) {
+func (q *itemProofQuery) buildProof(ctx context.Context, x *outcomeQueries) (proof itemproof.Proof, _ error) {
 	if x.options.Headers == nil {
 		return nil, ErrUnavailable
 	}
-	reader, paths := newOutcomeReader(x), x.options.Headers.NewPathReader(q.historyHeight)
+	reader, paths := newOutcomeReader(x.blockQueries), x.options.Headers.NewPathReader(q.historyHeight)
 	defer reader.releaseBuffers()
 	for _, position := range q.positions {
 		if len(proof) == 0 || proof[len(proof)-1].Header.Height != position.Height {
@@ -91,7 +91,7 @@ func (q *itemProofQuery) fetchProof(ctx context.Context, x *environment) (proof 
 
 // ProveItems returns the proof that the items at ascending positions are in the block at historyHeight, or in
 // its history.
-func (x *Index) ProveItems(
+func (x *outcomeQueries) ProveItems(
 	ctx context.Context, positions []Position, historyHeight uint64,
 ) (proof itemproof.Proof, _ error) {
 	if err := (&itemProofQuery{positions, historyHeight}).validate(); err != nil {

@@ -89,7 +89,7 @@ func (r *blockReader) visitLaterPages(visit func(laterPage, Position)) error {
 }
 
 // ListLaterOutcomes returns the positions, for ReadOutcomes, of the later outcomes of payer's payments in the block at height.
-func (x *Index) ListLaterOutcomes(height uint64, payer string) (positions []Position, _ error) {
+func (x *blockQueries) ListLaterOutcomes(height uint64, payer string) (positions []Position, _ error) {
 	reader := blockReader{index: x}
 	if err := reader.seekBlock(height); err != nil {
 		return nil, err

@@ -18,7 +18,7 @@ func TestGroupsOfEarlierReleasesGiveTheSamePaths(t *testing.T) {
 	x := openIndex(t, vfs.NewMem(), source, Options{})
 	source.publishThrough(x, uint64(len(itemCounts)))
 	for _, finalized := range source.chain {
-		reader, tree := newOutcomeReader(x), types.BuildOutcomeTree(finalized.Block)
+		reader, tree := newOutcomeReader(x.blockQueries), types.BuildOutcomeTree(finalized.Block)
 		requireNoError(t, reader.seekTree(finalized.Block.Header.Height))
 		reader.recent = nil
 		defer reader.releaseBuffers()

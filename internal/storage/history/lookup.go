@@ -24,6 +24,12 @@ const (
 	prunedIndex = math.MaxUint32
 )
 
+// outcomeQueries finds the outcomes of IDs, and proves them.
+type outcomeQueries struct {
+	*blockQueries
+	ids *idSearcher
+}
+
 // NewPrunedPosition returns the position at height for which IsPruned holds.
 func NewPrunedPosition(height uint64) Position { return Position{height, prunedIndex} }
 
@@ -38,16 +44,16 @@ func (p Position) IsPruned() bool { return p.Index == prunedIndex }
 // the local disk, or the zero Position. Only if coverage.HasLocalIDs holds for an ID's
 // member is that the answer for all heights through coverage.Height. The result of
 // types.IDDigest.DeriveLaterDigest finds the later outcome of a payment, and belongs to the payer.
-func (x *Index) FindOutcomes(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
+func (x *outcomeQueries) FindOutcomes(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
 	return x.FindMemberOutcomes(ctx, "", ids)
 }
 
 // FindMemberOutcomes is FindOutcomes for the IDs of member, or of any members if that is empty.
 // For the node's own member it searches no ID runs of the others.
-func (x *Index) FindMemberOutcomes(
+func (x *outcomeQueries) FindMemberOutcomes(
 	ctx context.Context, member string, ids []types.IDDigest,
 ) (positions []Position, _ Coverage, _ error) {
-	matches, err := x.searchDisk(idQuery{ids: ids, member: member})
+	matches, err := x.ids.searchDisk(idQuery{ids: ids, member: member})
 	if err == nil {
 		positions, err = x.verifyCandidates(ctx, ids, matches.candidates)
 	}
@@ -58,12 +64,12 @@ func (x *Index) FindMemberOutcomes(
 
 // FindOutcomesWithArchive is FindOutcomes with the archived IDs too. It answers for all
 // heights through coverage.Height if coverage.IsRestArchived is set.
-func (x *Index) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
-	matches, err := x.searchDisk(idQuery{ids: ids})
+func (x *outcomeQueries) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
+	matches, err := x.ids.searchDisk(idQuery{ids: ids})
 	if err != nil {
 		return nil, matches.coverage, err
 	}
-	archivedCandidates, err := x.findArchivedCandidates(ctx, matches.archived, ids)
+	archivedCandidates, err := x.ids.findArchivedCandidates(ctx, matches.archived, ids)
 	if err == nil {
 		positions, err = x.verifyCandidates(ctx, ids, append(matches.candidates, archivedCandidates...))
 	}
@@ -137,8 +143,8 @@ func (x *idSearcher) searchArchivedSegment(ctx context.Context, segment *run, ke
 // verifyCandidates compares the candidates with the items in the blocks, so that
 // neither a hash collision nor a stale record gives a wrong outcome. A candidate in a
 // block that is pruned, or has only its IDs, counts as a use of the ID.
-func (x *Index) verifyCandidates(ctx context.Context, ids []types.IDDigest, candidates []candidate) ([]Position, error) {
-	positions, reader := make([]Position, len(ids)), blockReader{index: x, remote: x.newCandidateFetcher(ctx, candidates)}
+func (x *outcomeQueries) verifyCandidates(ctx context.Context, ids []types.IDDigest, candidates []candidate) ([]Position, error) {
+	positions, reader := make([]Position, len(ids)), blockReader{index: x.blockQueries, remote: x.newCandidateFetcher(ctx, candidates)}
 	defer reader.releaseBuffers()
 	if inherited := x.options.InheritedIDs; inherited != nil {
 		indexes, err := inherited.FindUsed(ids)

@@ -35,7 +35,7 @@ var getPageEncoder = sync.OnceValue(func() *zstd.Encoder {
 func getEntryPosition(entry *types.Entry) Position { return Position{entry.Height, entry.Index} }
 
 // memberEntries keeps the entries and notices of the node's own member when their blocks are pruned.
-type memberEntries struct{ index *Index }
+type memberEntries struct{ index *entryQueries }
 
 // saveGroup stores the entries of the stored blocks of group. It returns false until those are indexed.
 func (m memberEntries) saveGroup(group interval.Range) (isSaved bool, _ error) {

@@ -54,7 +54,7 @@ func (m *memtable) selectMemberIDs(ordinal uint64) *table.Memory {
 }
 
 // listMemberIDs returns the IDs that member has used in the block at height. It reads only that member's items.
-func (x *Index) listMemberIDs(member string, height uint64) (ids []memberID, err error) {
+func (x *blockQueries) listMemberIDs(member string, height uint64) (ids []memberID, err error) {
 	reader := blockReader{index: x}
 	defer reader.releaseBuffers()
 	if err := reader.seekBlock(height); err != nil {

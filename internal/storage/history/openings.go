@@ -19,8 +19,8 @@ func getFirstPosition(payment *types.OpenPayment) Position {
 }
 
 // ReadOpenings returns the opening of each of payments.
-func (x *Index) ReadOpenings(payments []*types.OpenPayment) ([]types.Entry, error) {
-	openings, reader := make([]types.Entry, len(payments)), blockReader{index: x, keepsFileOpen: true}
+func (x *entryQueries) ReadOpenings(payments []*types.OpenPayment) ([]types.Entry, error) {
+	openings, reader := make([]types.Entry, len(payments)), blockReader{index: x.blockQueries, keepsFileOpen: true}
 	defer reader.releaseBuffers()
 	prunedHeight := x.source.PrunedHeight()
 	for _, index := range sortIndexes(len(payments), func(index int) Position { return getFirstPosition(payments[index]) }) {

@@ -37,8 +37,8 @@ func sortIndexes(count int, getPosition func(index int) Position) []int {
 
 // ReadOutcomes returns the outcomes at item positions that FindOutcomes gave.
 // Outcomes of one block share their Finality pointer.
-func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outcome, error) {
-	outcomes, reader := make([]Outcome, len(positions)), newOutcomeReader(x)
+func (x *outcomeQueries) ReadOutcomes(ctx context.Context, positions []Position) ([]Outcome, error) {
+	outcomes, reader := make([]Outcome, len(positions)), newOutcomeReader(x.blockQueries)
 	defer reader.releaseBuffers()
 	reader.remote = x.newOutcomeFetcher(ctx, positions)
 	for _, index := range sortIndexes(len(positions), func(index int) Position { return positions[index] }) {
@@ -54,7 +54,7 @@ func (x *Index) ReadOutcomes(ctx context.Context, positions []Position) ([]Outco
 }
 
 // ReadReceipts is ReadOutcomes in the form of receipts, with Finality but no Eras.
-func (x *Index) ReadReceipts(ctx context.Context, positions []Position) ([]*types.Receipt, error) {
+func (x *outcomeQueries) ReadReceipts(ctx context.Context, positions []Position) ([]*types.Receipt, error) {
 	outcomes, err := x.ReadOutcomes(ctx, positions)
 	if err == nil {
 		err = x.loadFirstItems(ctx, outcomes)
@@ -77,7 +77,7 @@ func (x *Index) ReadReceipts(ctx context.Context, positions []Position) ([]*type
 }
 
 // loadFirstItems sets the Item of each later outcome that lacks it.
-func (x *Index) loadFirstItems(ctx context.Context, outcomes []Outcome) error {
+func (x *outcomeQueries) loadFirstItems(ctx context.Context, outcomes []Outcome) error {
 	var incomplete []*Outcome
 	var positions []Position
 	for index := range outcomes {
@@ -110,7 +110,7 @@ type outcomeReader struct {
 }
 
 // newOutcomeReader requires a call of releaseBuffers.
-func newOutcomeReader(x *Index) *outcomeReader {
+func newOutcomeReader(x *blockQueries) *outcomeReader {
 	return &outcomeReader{blockReader: blockReader{index: x, keepsFileOpen: true}}
 }
 

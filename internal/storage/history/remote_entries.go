@@ -141,9 +141,9 @@ func (q *entriesQuery) answer(x *Index) (codec.Value, error) {
 }
 
 // newScan reads the pruned heights of query from the archive nodes, and the others from the index.
-func (x *Index) newScan(query scanQuery) iter.Seq2[types.Entry, error] {
+func (x *entryQueries) newScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
-		s := splitScan{Index: x, remaining: query, yield: yield, maxEntryCount: minEntriesPerQuery}
+		s := splitScan{entryQueries: x, remaining: query, yield: yield, maxEntryCount: minEntriesPerQuery}
 		s.remaining.heights = query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
 		var err error
 		for err == nil && !s.remaining.heights.IsEmpty() {
@@ -156,7 +156,7 @@ func (x *Index) newScan(query scanQuery) iter.Seq2[types.Entry, error] {
 }
 
 type splitScan struct {
-	*Index
+	*entryQueries
 	remaining     scanQuery
 	yield         func(types.Entry, error) bool
 	maxEntryCount uint32
@@ -164,7 +164,7 @@ type splitScan struct {
 
 func (s *splitScan) scanNextPart() error {
 	part, remote := s.remaining, s.getRemoteHeights()
-	if page, heights, isFound := (memberEntries{s.Index}).readPage(part, int(s.maxEntryCount)); isFound {
+	if page, heights, isFound := (memberEntries{s.entryQueries}).readPage(part, int(s.maxEntryCount)); isFound {
 		return s.yieldPage(&page, heights)
 	}
 	if start := getStart(part.heights, part.direction); remote.Contains(start) {
@@ -246,7 +246,7 @@ func (q *balancesQuery) answer(x *Index) (codec.Value, error) {
 
 // ComputeBalances changes amounts, the balances of consecutive accounts from first
 // on after the block at anchorHeight, to those before the entry position at.
-func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
+func (x *entryQueries) ComputeBalances(first types.Account, at Position, anchorHeight uint64, amounts []uint64) error {
 	if at.Height == 0 {
 		at = Position{Height: 1}
 	}
@@ -282,7 +282,7 @@ func (x *Index) ComputeBalances(first types.Account, at Position, anchorHeight u
 }
 
 // addRemoteChanges is ComputeBalances with the anchor at the last of remote.
-func (x *Index) addRemoteChanges(first types.Account, at Position, remote interval.Range, amounts []uint64) error {
+func (x *entryQueries) addRemoteChanges(first types.Account, at Position, remote interval.Range, amounts []uint64) error {
 	if at.Height < remote.First && x.options.Archive == nil {
 		return x.explainFailure(at.Height, errNotIndexed)
 	}

@@ -77,7 +77,7 @@ func (p *itemProofs) Code(c *codec.Coder) { codec.Slice(c, (*[]itemProof)(p), ma
 func (q *outcomesQuery) answer(x *Index) (codec.Value, error) {
 	var proofs itemProofs
 	var previous []byte
-	reader, firstReader, sizeBytes := newOutcomeReader(x), &blockReader{index: x}, 0
+	reader, firstReader, sizeBytes := newOutcomeReader(x.blockQueries), &blockReader{index: x.blockQueries}, 0
 	defer reader.releaseBuffers()
 	defer firstReader.releaseBuffers()
 	for index := 0; index < len(q.positions) && sizeBytes < targetReplyBytes; index++ {

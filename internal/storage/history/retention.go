@@ -88,7 +88,7 @@ func (a *archiver) secureGroup(group interval.Range, limits pruningLimits) (isSe
 		}
 	}
 	if a.getRole().Archived.Overlaps(group) {
-		if isSecured, err = (memberEntries{a.Index}).saveGroup(group); !isSecured {
+		if isSecured, err = (memberEntries{a.entryQueries}).saveGroup(group); !isSecured {
 			return false, err
 		}
 	}

@@ -22,7 +22,7 @@ type Summary struct {
 }
 
 // ReadSummary returns the summary of the block at height, without reading the block.
-func (x *Index) ReadSummary(height uint64) (Summary, error) {
+func (x *blockQueries) ReadSummary(height uint64) (Summary, error) {
 	if height == 0 {
 		return Summary{Header: x.genesis.Header()}, nil
 	}
@@ -47,7 +47,7 @@ func (x *Index) ReadSummary(height uint64) (Summary, error) {
 
 // FindHeight returns the first height, at least 1, whose block time is not before
 // t. It returns the finalized height plus 1 if there is no such block yet.
-func (x *Index) FindHeight(t time.Time) (uint64, error) {
+func (x *blockQueries) FindHeight(t time.Time) (uint64, error) {
 	coverage := x.Coverage()
 	low, high := uint64(1), coverage.Height+1
 	for low < high {
@@ -71,7 +71,7 @@ func (x *Index) FindHeight(t time.Time) (uint64, error) {
 
 // ListRejected returns the positions of at most limit rejected or timed-out items of the block
 // at height, from the item at fromIndex on.
-func (x *Index) ListRejected(height uint64, fromIndex uint32, limit int) (positions []Position, err error) {
+func (x *blockQueries) ListRejected(height uint64, fromIndex uint32, limit int) (positions []Position, err error) {
 	reader := blockReader{index: x}
 	if err := reader.seekBlock(height); err != nil {
 		return nil, err
