@@ -16,7 +16,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Each layer imports only the layers before it: base, format, ledger, storage, replica, node, payment, operator, cli, testing.
+      # Each layer imports only the layers before it: base, format, ledger, storage, replica, node, payment, gateway, operator, cli, testing.
       # Tests and their fixtures (packages named *test) are exempt.
       rules:
         public:
@@ -27,6 +27,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/node, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/payment, desc: public packages use only base and format }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/operator, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/cli, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/testing, desc: public packages use only base and format }
@@ -45,6 +46,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
@@ -56,6 +58,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
@@ -66,6 +69,7 @@ linters:
             - { pkg: marlowe.example/marrow/internal/replica, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
@@ -75,6 +79,7 @@ linters:
           deny:
             - { pkg: marlowe.example/marrow/internal/node, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
@@ -85,6 +90,7 @@ linters:
           files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/payment, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
@@ -93,6 +99,14 @@ linters:
           files: ["**/internal/payment/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/node, desc: payments reach a node only through the client }
+            - { pkg: github.com/spf13, desc: flags belong to cli }
+            - { pkg: marlowe.example/marrow/internal/gateway, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
+            - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
+        gateway:
+          files: ["**/internal/gateway/**", "!$test", "!**/*test/*.go"]
+          deny:
             - { pkg: github.com/spf13, desc: flags belong to cli }
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/cli/app"
+	"marlowe.example/marrow/internal/cli/gatewaycmd"
 	"marlowe.example/marrow/internal/cli/genesiscmd"
 	"marlowe.example/marrow/internal/cli/governancecmd"
 	"marlowe.example/marrow/internal/cli/keycmd"
@@ -34,7 +35,7 @@ func NewRootCommand() *cobra.Command {
 		genesiscmd.NewGenesisCommand(a), nodecmd.NewArchiveCommand(a), nodecmd.NewBackupCommand(a), nodecmd.NewRestoreCommand(a),
 		nodecmd.NewConfirmIntactCommand(a))
 	addSection("Payments", paycmd.NewTransferCommand(a), querycmd.NewReceiptCommand(a), querycmd.NewBalanceCommand(a), paycmd.NewPayCommand(a), paycmd.NewReturnCommand(a),
-		querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), paycmd.NewTxCommand(a),
+		querycmd.NewStatementCommand(a), querycmd.NewWatchCommand(a), paycmd.NewTxCommand(a), gatewaycmd.NewGatewayCommand(a),
 		paycmd.NewAcceptCommand(a), paycmd.NewRejectCommand(a), paycmd.NewCancelCommand(a), querycmd.NewHoldsCommand(a), querycmd.NewQueueCommand(a))
 	addSection("Membership", governancecmd.NewMemberCommand(a), governancecmd.NewAccountCommand(a), governancecmd.NewValidatorCommand(a), governancecmd.NewObserverCommand(a))
 	addSection("Governance", governancecmd.NewProposalCommand(a), governancecmd.NewProtocolCommand(a))

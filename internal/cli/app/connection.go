@@ -30,6 +30,8 @@ const (
 
 var errUnreachable = errors.New("no node is reachable (start one, or pass --node URL or set " + NodeVariable + ")")
 
+var errGenesisRequired = NewUsageError("the node's answers must be verified against your own genesis file: pass --genesis FILE or set %s", GenesisVariable)
+
 // Connection is a client whose context ends after the timeout.
 type Connection struct {
 	*client.Client
@@ -182,7 +184,7 @@ func (a *App) loadClientConfig() (config client.Config, err error) {
 // from a node, which could then forge every receipt: even a loopback address can be a tunnel.
 func (a *App) CallWithGenesis(ctx context.Context, run func(context.Context, *Connection) error) error {
 	if a.GenesisPath == "" {
-		return NewUsageError("the node's answers must be verified against your own genesis file: pass --genesis FILE or set %s", GenesisVariable)
+		return errGenesisRequired
 	}
 	// Without a handler, a closed pipe ends the process between a payment and its exit code.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)

@@ -41,10 +41,11 @@ type supervisor struct {
 	output    *log.Logger
 	clients   []*client.Client
 	processes []*process.Process
+	gateways  []*process.Process
 }
 
-// Run starts "EXECUTABLE node" for every node, settles a sample transfer, and
-// stops the nodes when ctx ends. A node that exits is reported, not restarted.
+// Run starts "EXECUTABLE node" for every node, settles a sample transfer, starts two
+// gateways, and stops all when ctx ends. A node that exits is reported, not restarted.
 func (n *Network) Run(ctx context.Context, executable string, output io.Writer) (err error) {
 	s := &supervisor{Network: n, output: log.New(output, "", 0)}
 	if s.clients, err = n.NewClients(); err != nil {
@@ -53,13 +54,18 @@ func (n *Network) Run(ctx context.Context, executable string, output io.Writer) 
 	if err := n.checkPorts(); err != nil {
 		return err
 	}
-	defer func() { process.StopAll(s.processes) }()
+	defer func() {
+		// A gateway needs its nodes for the outcomes of its last payments.
+		process.StopAll(s.gateways)
+		process.StopAll(s.processes)
+	}()
 	runCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if err := s.startNodes(runCtx, cancel, executable); err != nil {
 		return err
 	}
 	if err = s.demonstrateTransfer(runCtx); err == nil {
+		s.printNextSteps(s.startGateways(runCtx, executable, s.listFirstURLs()))
 		<-runCtx.Done()
 	}
 	if ctx.Err() != nil {
@@ -138,7 +144,6 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 	} else if err := s.verifySample(ctx, s.clients[readyIndex], outcomes[0].Receipt()); err != nil {
 		return fmt.Errorf("verify the sample receipt: %w", err)
 	}
-	s.printNextSteps()
 	return nil
 }
 
@@ -180,11 +185,15 @@ func (s *supervisor) verifySample(ctx context.Context, nodeClient *client.Client
 	return nil
 }
 
-func (s *supervisor) printNextSteps() {
-	var urls []string
+func (s *supervisor) listFirstURLs() (urls []string) {
 	for _, node := range s.Nodes[:min(len(s.Nodes), defaultValidatorCount)] {
 		urls = append(urls, node.API)
 	}
+	return urls
+}
+
+func (s *supervisor) printNextSteps(gatewaySteps string) {
+	urls := s.listFirstURLs()
 	var credentials string
 	if s.TokenFile != "" {
 		credentials = fmt.Sprintf(" --token-file %s --ca %s", s.quotePath(s.TokenFile), s.quotePath(s.AuthorityFile))
@@ -199,11 +208,13 @@ The network is ready. In another terminal:
   %[1]s verify receipt.json
   %[1]s balance %[6]s%[4]s
 
+%[9]s
+
 Explorer: %[7]s/
 Logs: %[8]s
 Press Ctrl-C to stop.`,
 		formatProgram(), strings.Join(urls, ","), s.quotePath(s.GenesisFile), credentials,
-		s.quotePath(s.Members[0].Key), s.Members[1].Name, urls[0], s.ResolvePath(LogDirectory))
+		s.quotePath(s.Members[0].Key), s.Members[1].Name, urls[0], s.ResolvePath(LogDirectory), gatewaySteps)
 }
 
 func (n *Network) quotePath(relativePath string) string {

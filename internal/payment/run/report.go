@@ -97,18 +97,31 @@ func (r *Run) WriteResults(output io.Writer) error {
 
 func (r *Run) writeStatusReport(output io.Writer) error {
 	results := make([]iso20022.Result, len(r.Results))
-	for index, result := range r.Results {
-		results[index] = iso20022.Result{
-			Status: result.Status, Reason: result.Reason, IsDuplicate: result.IsDuplicate,
-			ReasonCode: result.ReasonCode.String(), FirstStatus: result.FirstStatus,
-		}
-		if problem, isProblem := errors.AsType[*client.Problem](result.Cause); isProblem {
-			results[index].Reason += ": " + problem.Detail
-		} else if result.Cause != nil {
-			results[index].Reason += ": " + result.Cause.Error()
-		}
+	for index := range r.Results {
+		results[index] = r.Results[index].ConvertForReport()
 	}
 	return r.Message.WriteStatusReport(output, results)
+}
+
+// ConvertForReport returns r as a status report has it.
+func (r *Result) ConvertForReport() iso20022.Result {
+	converted := iso20022.Result{
+		Status: r.Status, FirstStatus: r.FirstStatus, Reason: r.Reason, ReasonCode: r.ReasonCode.String(), IsDuplicate: r.IsDuplicate,
+	}
+	if r.Cause != nil {
+		converted.Reason += ": " + r.DescribeCause()
+	}
+	return converted
+}
+
+// DescribeCause returns the text of r.Cause, without the code of a problem.
+func (r *Result) DescribeCause() string {
+	if problem, isProblem := errors.AsType[*client.Problem](r.Cause); isProblem {
+		return problem.Detail
+	} else if r.Cause != nil {
+		return r.Cause.Error()
+	}
+	return ""
 }
 
 // BuildGroupResult returns the status of a message that is refused as a whole, and fails if the node knows a

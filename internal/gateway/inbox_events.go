@@ -1,0 +1,224 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"strings"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/payment/returns"
+	"marlowe.example/marrow/internal/payment/statement"
+	"marlowe.example/marrow/types"
+)
+
+// eventConverter converts the events of one page.
+type eventConverter struct {
+	*Gateway
+	details   *statement.DetailsReader
+	writesISO bool
+	// shiftsByHeight has the difference between the indexes of a block's events and those of its items.
+	shiftsByHeight map[uint64]uint64
+}
+
+func (g *Gateway) newDetailsReader() *statement.DetailsReader {
+	return &statement.DetailsReader{Keyring: g.registry.Load().keyring}
+}
+
+func (g *Gateway) newEventConverter(writesISO bool) *eventConverter {
+	return &eventConverter{Gateway: g, details: g.newDetailsReader(), writesISO: writesISO, shiftsByHeight: map[uint64]uint64{}}
+}
+
+// classifyEvent returns "" for an event that the inbox omits. It leaves a return as a payment.
+func classifyEvent(event *client.Event, member string) EventType {
+	isIncoming, isLater := event.To.Member == member, event.FirstHeight != 0
+	switch {
+	case !event.HasItem():
+		return ""
+	case isLater && isIncoming && event.ItemKind == types.ItemQueued && event.Status == types.StatusSettled:
+		return EventPayment // The payee has not heard of it before.
+	case isLater && (event.ItemKind == types.ItemHold || event.From.Member == member):
+		return EventStatus
+	case !isIncoming || isLater || event.Status == types.StatusQueued:
+		return ""
+	case event.ItemKind == types.ItemRecall:
+		return EventRecall
+	case event.ItemKind == types.ItemRecallRefusal:
+		return EventRecallRefusal
+	case event.Status == types.StatusReserved:
+		return EventHold
+	case event.Kind == types.EntryTransfer:
+		return EventPayment
+	}
+	return ""
+}
+
+// convertEvent returns nil for an event that the inbox omits. Nothing that another member sends makes it fail.
+func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) (*InboxEvent, error) {
+	converted := &InboxEvent{Type: classifyEvent(event, c.member), Cursor: event.GetResumeCursor(), Payment: Payment{
+		Member: event.From.Member, ID: event.ID, Status: cmp.Or(event.Status, types.StatusSettled), ReasonCode: event.ReasonCode,
+		From: event.From, To: event.To, Amount: event.Amount, Memo: event.Memo, Deadline: convertDeadline(event.Deadline),
+		Height: event.Height, BlockTime: event.BlockTime,
+	}}
+	switch converted.Type {
+	case "":
+		return nil, nil
+	case EventStatus:
+		if event.Status == types.StatusRejected {
+			converted.Reason = types.OutcomeRejectedByPayee.Reason()
+		}
+	case EventRecall, EventRecallRefusal:
+		payer, id := (&types.Transfer{Kind: event.ItemKind, From: event.From, To: event.To, Memo: event.Memo}).GetSubject()
+		converted.Original, converted.Amount, converted.Memo = &PaymentReference{payer, id}, "", ""
+	case EventPayment:
+		claim, err := returns.ConfirmEntry(ctx, c.config.Client.LookupOutcomes, c.config.Genesis.Decimals, event)
+		if err != nil {
+			return nil, err
+		} else if claim.OriginalID != "" {
+			converted.Type, converted.ReasonCode, converted.Original = EventReturn, claim.Reason, &PaymentReference{c.member, claim.OriginalID}
+		}
+	}
+	decrypted, err := c.details.ReadDetails(event)
+	if err != nil {
+		return nil, err
+	}
+	if converted.DetailsError = decrypted.GetCause(); converted.DetailsError == "" {
+		converted.Details = decrypted
+	}
+	var original *types.Receipt
+	if converted.Original != nil {
+		if original, err = c.findOriginal(converted); original == nil {
+			return nil, err
+		}
+	}
+	if !c.writesISO {
+		return converted, nil
+	}
+	notice, err := c.buildNotice(ctx, converted, event, decrypted, original)
+	if err != nil {
+		return nil, err
+	}
+	var message strings.Builder
+	// An amount can have more digits than the schemas allow. That must not block the later events.
+	if err := writeMessage(&message, converted, event, notice); err != nil {
+		converted.MessageError = err.Error()
+	} else {
+		converted.Message = message.String()
+	}
+	return converted, nil
+}
+
+// findOriginal returns the receipt of the payment that event is about. The ledger does not check a message's subject,
+// so the result is nil if a receipt shows that the subject is no payment between the two members.
+func (c *eventConverter) findOriginal(event *InboxEvent) (*types.Receipt, error) {
+	name, payee := paymentName{event.Original.Member, event.Original.ID}, event.From.Member
+	if event.Type == EventRecall {
+		payee = event.To.Member
+	}
+	result, err := c.lookUpPayment(name)
+	if err == nil && result.Receipt != nil && result.Receipt.SecondaryID != "" {
+		result, err = c.lookUpPayment(paymentName{name.payer, result.Receipt.ID})
+	}
+	switch receipt := result.Receipt; {
+	case err != nil:
+		return nil, err
+	case receipt == nil:
+		// The payment may be pruned, and a node's claim that it is unknown must not hide the event.
+		return &types.Receipt{ID: name.id, From: types.Account{Member: name.payer}, To: types.Account{Member: payee}, Amount: "0"}, nil
+	case receipt.To.Member == payee && isPayment(receipt):
+		event.Original.ID = receipt.ID
+		return receipt, nil
+	}
+	return nil, nil
+}
+
+// describePayment gives an incoming payment the cursor of event as its MsgId. An own one keeps that of the hub.
+func (c *eventConverter) describePayment(event *client.Event, decrypted iso20022.Details) *iso20022.LedgerPayment {
+	p := &iso20022.LedgerPayment{
+		ID: event.ID, From: event.From, To: event.To, Amount: event.Amount, Currency: c.config.Currency, Memo: event.Memo,
+		Time: event.BlockTime, Details: decrypted,
+	}
+	if event.To.Member == c.member {
+		p.MessageID = event.Cursor
+	}
+	if event.ItemKind == types.ItemHold {
+		p.Deadline = event.Deadline.Time()
+	}
+	return p
+}
+
+// buildNotice returns event for its message. Notice.Original is the payment of event, unless that has an original.
+func (c *eventConverter) buildNotice(
+	ctx context.Context, converted *InboxEvent, event *client.Event, decrypted iso20022.Details, original *types.Receipt,
+) (notice *iso20022.Notice, err error) {
+	notice = &iso20022.Notice{
+		MessageID: event.Cursor, Time: event.BlockTime, Original: c.describePayment(event, decrypted), ReasonCode: converted.ReasonCode.String(),
+	}
+	switch {
+	case original != nil:
+		notice.ID, notice.Amount = event.ID, converted.Amount
+		notice.Original, err = c.describeOriginal(ctx, event, original)
+	case converted.Type != EventStatus:
+		c.namesByCursor.Add(event.Cursor, newDeliveredPayment(event, decrypted))
+	case event.To.Member == c.member:
+		notice.Original.MessageID, err = c.findFirstCursor(ctx, event)
+	}
+	return notice, err
+}
+
+func writeMessage(output io.Writer, converted *InboxEvent, event *client.Event, notice *iso20022.Notice) error {
+	switch converted.Type {
+	case EventStatus:
+		return iso20022.WritePaymentStatus(output, notice, iso20022.Result{
+			Status: event.Status, FirstStatus: event.ItemKind.GetOpenOutcome().Status(), Reason: converted.Reason, ReasonCode: notice.ReasonCode,
+		})
+	case EventReturn:
+		return iso20022.WriteReturn(output, notice)
+	case EventRecall:
+		return iso20022.WriteRecall(output, notice)
+	case EventRecallRefusal:
+		return iso20022.WriteRecallAnswer(output, notice)
+	}
+	return iso20022.WriteCreditTransfer(output, notice.Original)
+}
+
+// readItemEvent returns the member's event for the leaf of id at height and index. reference supplies the cursors' suffix.
+func (c *eventConverter) readItemEvent(ctx context.Context, reference *client.Event, name paymentName, height uint64, index uint32) (*client.Event, error) {
+	start := eventPosition{height, uint64(index), parseEventPosition(reference.Cursor).suffix}
+	return c.readEvent(ctx, start, func(event *client.Event) bool { return event.From.Member == name.payer && event.ID == name.id })
+}
+
+// findFirstCursor returns the cursor of the event with which the payment of the later event has opened.
+func (c *eventConverter) findFirstCursor(ctx context.Context, later *client.Event) (string, error) {
+	shift, isKnown := c.shiftsByHeight[later.FirstHeight]
+	if !isKnown {
+		first, err := c.readItemEvent(ctx, later, paymentName{later.From.Member, later.ID}, later.FirstHeight, later.FirstIndex)
+		if first == nil {
+			return "", cmp.Or(err, client.ErrInvalidResponse)
+		}
+		shift = uint64(first.Index - later.FirstIndex)
+		c.shiftsByHeight[later.FirstHeight] = shift
+	}
+	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift, parseEventPosition(later.Cursor).suffix}.String(), nil
+}
+
+// describeOriginal returns the payment of receipt as the inbox has delivered it, or as the hub has sent it.
+func (c *eventConverter) describeOriginal(ctx context.Context, event *client.Event, receipt *types.Receipt) (*iso20022.LedgerPayment, error) {
+	height, index := receipt.Height, receipt.Index
+	if receipt.Kind == types.ItemHold && receipt.FirstHeight != 0 {
+		height, index = receipt.FirstHeight, receipt.FirstIndex
+	}
+	if receipt.Status == types.StatusSettled || receipt.Status.IsOpen() || receipt.FirstHeight != 0 {
+		original, err := c.readItemEvent(ctx, event, paymentName{receipt.From.Member, receipt.ID}, height, index)
+		if original != nil {
+			decrypted, err := c.details.ReadDetails(original)
+			return c.describePayment(original, decrypted), err
+		} else if client.GetCode(err) != client.CodePruned {
+			return nil, cmp.Or(err, client.ErrInvalidResponse)
+		}
+	}
+	return &iso20022.LedgerPayment{
+		ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: receipt.Amount, Currency: c.config.Currency, Time: receipt.BlockTime,
+	}, nil
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+func (n *testNetwork) sendItems(memberIndex int, items ...types.Transfer) {
+	for _, outcome := range testnet.Must(n.newClient(n.Nodes[0].API).Pay(n.t.Context(), n.keys[memberIndex], items, nil)) {
+		if outcome.Status != types.StatusSettled {
+			n.t.Fatalf("the outcome is %+v, expected settled", outcome)
+		}
+	}
+}
+
+func newTransfers(prefix string, payerIndex, payeeIndex, count int) (transfers []types.Transfer) {
+	for number := range count {
+		transfers = append(transfers, types.Transfer{ID: fmt.Sprint(prefix, number), From: newAccount(payerIndex), To: newAccount(payeeIndex), Amount: 1})
+	}
+	return transfers
+}
+
+func newAccount(memberIndex int) types.Account {
+	return types.Account{Member: fmt.Sprint("member", memberIndex)}
+}
+
+func TestInboxResumesOnAnyGateway(t *testing.T) {
+	n := startNetwork(t)
+	hubs := []*testHub{n.startGateway(1), n.startGateway(1)}
+	n.sendItems(0, newTransfers("early", 0, 1, 3)...)
+	_, latest := hubs[0].readEvents("latest", "", 0)
+	n.sendItems(1, newTransfers("own", 1, 2, 3*minEventsPerRead)...)
+	n.sendItems(0, newTransfers("late", 0, 1, 4)...)
+	var ids []string
+	for cursor := ""; ; {
+		response := hubs[len(ids)%2].getPath("/v1/inbox?format=xml&cursor=" + cursor)
+		if cursor = response.header.Get(cursorHeader); response.status == http.StatusNoContent && len(ids) >= 7 {
+			break
+		} else if response.status != http.StatusNoContent {
+			ids = append(ids, findText(response.requireAnswer(http.StatusOK).body, "EndToEndId"))
+		}
+	}
+	if actual := fmt.Sprint(ids); actual != "[early0 early1 early2 late0 late1 late2 late3]" {
+		t.Errorf("the inbox has %s, expected each incoming payment once", actual)
+	}
+	events, _ := hubs[1].readEvents(latest, "&limit=3", 4)
+	if resumed, _ := hubs[0].readEvents(events[1].Cursor, "", 2); resumed[0].ID != "late2" {
+		t.Errorf("the event after late1 is %s, expected late2", resumed[0].ID)
+	}
+}
+
+func TestInboxFailsIfANodeChangesIt(t *testing.T) {
+	n := startNetwork(t)
+	n.sendItems(0, newTransfers("payment", 0, 1, 3)...)
+	for name, edit := range map[string]func(*client.EntryList){
+		"omission": func(list *client.EntryList) { list.Entries = slices.Delete(list.Entries, 1, 2) },
+		"amount":   func(list *client.EntryList) { list.Entries[1].Amount = "9.00" },
+	} {
+		proxy := httputil.NewSingleHostReverseProxy(testnet.Must(url.Parse(n.Nodes[0].API)))
+		proxy.ModifyResponse = func(response *http.Response) error {
+			var list client.EntryList
+			if response.Request.URL.Path == "/v1/events" && json.NewDecoder(response.Body).Decode(&list) == nil {
+				edit(&list)
+				response.Header.Del("Content-Length")
+				response.Body = io.NopCloser(bytes.NewReader(testnet.Must(json.Marshal(list))))
+			}
+			return nil
+		}
+		server := httptest.NewServer(proxy)
+		t.Cleanup(server.Close)
+		t.Log(name)
+		hub := n.startGateway(1, func(config *Config) { config.Client = n.newClient(server.URL) })
+		hub.getPath("/v1/inbox").requireAnswer(http.StatusServiceUnavailable, "invalid response")
+	}
+}
+
+// Any member can send the form of a return or a recall, and any bytes as details.
+func TestInboxTrustsNoClaimOfASender(t *testing.T) {
+	n := startNetwork(t)
+	hub, keylessHub := n.startGateway(1), n.startGateway(1, func(config *Config) { config.DecryptionKeys = nil })
+	n.startGateway(0).postPayment(`{"id": "real", "to": "member1", "amount": "1", "details": {"Cdtr/Nm": "<\u0001>"}}`).requireStatus(types.StatusSettled)
+	paidToOther, invented := newTransfers("own", 1, 0, 1)[0], newTransfers("invented", 2, 1, 1)[0]
+	n.sendItems(1, paidToOther)
+	paidToOther.To, invented.Details = newAccount(2), "no ciphertext"
+	falseReturn, reason := types.NewReturn(paidToOther, 1), testnet.Must(types.ParseReasonCode("FRAD"))
+	n.sendItems(2, types.NewRecall(newTransfers("unknown", 2, 1, 1)[0], reason, 1), types.NewRecallRefusal(paidToOther, reason, 1), falseReturn, invented)
+	expected := "payment real settled, recall unknown0 settled FRAD, payment " + falseReturn.ID + " settled, payment invented0 settled"
+	if events := hub.requireEvents("&format=iso20022", expected); events[3].DetailsError == "" || events[1].Message == "" {
+		t.Errorf("the events are %+v, expected a message for the recall and a details_error for the last", events)
+	}
+	if event := keylessHub.requireEvents("", expected)[0]; event.Details != nil || event.DetailsError == "" {
+		t.Errorf("without a key the event is %+v, expected only a details_error", event)
+	}
+	keylessHub.getPath("/metrics").requireAnswer(http.StatusOK, `marrow_gateway_inbox_events_total{type="payment"} 3`)
+}

@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/iso20022"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/types"
+)
+
+func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, content []byte, options answerOptions) error {
+	kind, err := iso20022.DetectKind(content)
+	if err != nil {
+		return newInvalidRequest("the body is neither a JSON object nor a supported ISO 20022 message: %.500v", err)
+	} else if !kind.IsPayment() {
+		return g.handleActionMessage(ctx, w, content, options)
+	}
+	fileOptions := g.fileOptions
+	fileOptions.Now = time.Now()
+	file, refusal := payment.ParseMessage(content, fileOptions)
+	if file == nil {
+		return markInvalid(refusal)
+	}
+	if refusal == nil {
+		refusal = g.applyGatewayRules(file, fileOptions.Now)
+	}
+	var results []run.Result
+	if refusal == nil {
+		results, refusal = g.settleFile(ctx, file)
+	}
+	if refusal != nil {
+		return g.refuseMessage(ctx, w, file, refusal)
+	}
+	if options.waitsForFinal {
+		g.waitForFinalResults(ctx, results)
+	}
+	g.metrics.countOutcomes(results...)
+	reported := make([]iso20022.Result, len(results))
+	for index := range results {
+		reported[index] = convertResult(&results[index])
+	}
+	return writeDocument(w, selectHTTPStatus(results...), mediaTypeXML, func(output io.Writer) error {
+		return file.Message.WriteStatusReport(output, reported)
+	})
+}
+
+// applyGatewayRules makes each instant payment a hold, and omits the content digests: a hub assigns its own references,
+// and two of its payments may have the same content.
+//
+// A late payment is sent too. The ledger then answers with the outcome of a copy that was in time, or else ends the
+// ID as timed_out. A refusal by the gateway's clock could precede the settlement of such a copy.
+func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) error {
+	for index := range file.Transfers {
+		transfer, summary := &file.Transfers[index], &file.Message.Payments[index]
+		// The ID of a payment with only an InstrId changes with its message.
+		if references := summary.RemovePlaceholders(); cmp.Or(references.UETR, references.TransactionID, references.EndToEndID) != "" {
+			transfer.SecondaryIDs[1] = ""
+		}
+		if !summary.IsInstant || file.Message.Kind != iso20022.KindCreditTransfer {
+			continue
+		}
+		acceptedAt, err := summary.ParseAcceptanceTime()
+		if err != nil {
+			return fmt.Errorf("payment %d: %w", index+1, err)
+		}
+		// A hub's clock that is ahead must not reserve the amount for longer.
+		deadline := min(types.NewDeadline(acceptedAt), types.NewDeadline(now)) + types.Deadline(g.config.InstantTimeout.Milliseconds())
+		transfer.Kind, transfer.Deadline = types.ItemHold, max(deadline, 1)
+	}
+	return nil
+}
+
+// convertResult returns result as a status report has it.
+func convertResult(result *run.Result) iso20022.Result {
+	converted := result.ConvertForReport()
+	if receipt := result.Receipt; result.Status == types.StatusTimedOut && receipt.Kind == types.ItemHold && receipt.FirstHeight == 0 {
+		converted.ReasonCode = iso20022.ReasonTooLate
+	}
+	return converted
+}
+
+// refuseMessage answers a message of which this request has sent nothing.
+func (g *Gateway) refuseMessage(ctx context.Context, w http.ResponseWriter, file *payment.File, cause error) error {
+	r := run.Run{Config: g.runConfig, File: file}
+	result, err := r.BuildGroupResult(ctx, cause)
+	if err != nil {
+		result = iso20022.Result{Status: types.StatusPending, Reason: fmt.Sprintf("%v; an earlier message may have paid it: %v", cause, err)}
+	}
+	g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()
+	return writeDocument(w, http.StatusUnprocessableEntity, mediaTypeXML, func(output io.Writer) error {
+		return file.Message.WriteGroupStatus(output, result)
+	})
+}

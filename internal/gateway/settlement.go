@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/types"
+)
+
+// paymentName is the payer of a payment, and its ID or a secondary ID.
+type paymentName struct{ payer, id string }
+
+func (n paymentName) validate() error {
+	return markInvalid(errors.Join(types.ValidateMemberName(n.payer), types.ValidateID(n.id)))
+}
+
+func listIDs(file *payment.File) []string {
+	return append(file.Transfers[0].SecondaryIDs.List(), file.Transfers[0].ID)
+}
+
+// settleBatch pays files of one transfer each.
+func (g *Gateway) settleBatch(files []*payment.File) ([]run.Result, error) {
+	ctx, cancel := g.limitDuration(g.lifetime)
+	defer cancel()
+	transfers, legacyPayments := make([]types.Transfer, len(files)), make(payment.LegacyPayments, len(files))
+	for index, file := range files {
+		transfers[index], legacyPayments[file.Transfers[0].ID] = file.Transfers[0], file.GetLegacyPayment(0)
+	}
+	g.metrics.batchSize.Observe(float64(len(files)))
+	r := run.Run{Config: g.runConfig, File: payment.NewSignedFile(transfers, legacyPayments)}
+	err := r.SettleBatch(ctx, g.signer)
+	return r.Results, err
+}
+
+// settleFile returns one result per transfer of file. One without an outcome is unknown, with the cause.
+// An error is a refusal, after which this call has sent nothing.
+func (g *Gateway) settleFile(ctx context.Context, file *payment.File) (results []run.Result, refusal error) {
+	var err error
+	current, startedAt := g.registry.Load(), time.Now()
+	if len(file.Transfers) == 1 && (file.Details == nil || g.isRecent(current)) && current.prepareTransfers(file, []int{0}) == nil {
+		results = make([]run.Result, 1)
+		results[0], err = g.payments.submitInput(file)
+	} else {
+		// A repeat gets its outcome even if the payment could not be sent now.
+		r := run.Run{Config: g.runConfig, File: file}
+		if err = r.CheckPayments(ctx); err == nil && len(r.RemainingIndexes) > 0 {
+			if refusal, err = g.prepareRemaining(ctx, &r, startedAt); refusal != nil {
+				return nil, refusal
+			} else if err == nil {
+				err = r.SendLatest(ctx, g.signer)
+			}
+		}
+		results = r.Results
+	}
+	for index := range results {
+		// An expiry is final only for this gateway's signature.
+		if result := &results[index]; !result.Status.HasReceipt() && result.Status != run.StatusRefused && result.Reason == "" {
+			*result = newUnknownResult(err)
+		}
+	}
+	return results, nil
+}
+
+// prepareRemaining refuses a transfer only by a registry that is later than the request.
+func (g *Gateway) prepareRemaining(ctx context.Context, r *run.Run, requestTime time.Time) (refusal, _ error) {
+	for _, minTime := range []time.Time{{}, requestTime} {
+		current, err := g.waitForRegistry(ctx, minTime)
+		if err != nil {
+			return nil, err
+		}
+		if refusal = current.prepareTransfers(r.File, r.RemainingIndexes); refusal == nil {
+			break
+		}
+	}
+	return refusal, nil
+}
+
+// reasonOutcomeUnknown is the reason of the status unknown for something that may have been sent.
+const reasonOutcomeUnknown = "outcome_unknown"
+
+func newUnknownResult(cause error) run.Result {
+	result := run.Result{Status: types.StatusUnknown, Reason: reasonOutcomeUnknown, Cause: errors.New("repeat the request")}
+	if cause != nil {
+		// Formatting drops the chain, in which a node's unproven refusal would pass for the request's.
+		result.Cause = errors.New("repeat the request: " + cause.Error())
+	}
+	return result
+}
+
+// settleItem is settleFile for a transfer without details.
+func (g *Gateway) settleItem(ctx context.Context, item types.Transfer) (run.Result, error) {
+	results, err := g.settleFile(ctx, payment.NewSignedFile([]types.Transfer{item}, nil))
+	if err != nil {
+		return run.Result{}, err
+	}
+	return results[0], nil
+}
+
+// waitForFinalResults replaces each open result whose payment ends before ctx does.
+func (g *Gateway) waitForFinalResults(ctx context.Context, results []run.Result) {
+	var indexes []int
+	var receipts []*types.Receipt
+	for index := range results {
+		if results[index].Status.IsOpen() {
+			indexes, receipts = append(indexes, index), append(receipts, results[index].Receipt)
+		}
+	}
+	if len(receipts) > 0 {
+		// After an error, the open results are still the latest that are known.
+		_ = g.config.Client.WaitForFinalReceipts(ctx, receipts, func(position int, final *types.Receipt) {
+			results[indexes[position]] = g.runConfig.ConvertReceipt(final)
+		})
+	}
+}
+
+// lookUpPayment returns the latest result of name, which must be valid.
+func (g *Gateway) lookUpPayment(name paymentName) (run.Result, error) {
+	if g.registry.Load().members[name.payer] == nil {
+		// A node would refuse the lookups of the whole batch. The member may also be newer than the registry.
+		results, err := g.lookUpBatch([]paymentName{name})
+		return results[0], err
+	}
+	return g.lookups.submitInput(name)
+}
+
+func (g *Gateway) lookUpBatch(names []paymentName) ([]run.Result, error) {
+	ctx, cancel := g.limitDuration(g.lifetime)
+	defer cancel()
+	indexesByPayer, results := map[string][]int{}, slices.Repeat([]run.Result{{Status: types.StatusUnknown}}, len(names))
+	for index, name := range names {
+		indexesByPayer[name.payer] = append(indexesByPayer[name.payer], index)
+	}
+	var group errgroup.Group
+	for payer, indexes := range indexesByPayer {
+		group.Go(func() error {
+			config, ids := g.runConfig, make([]string, len(indexes))
+			for position, index := range indexes {
+				ids[position] = names[index].id
+			}
+			config.Member = payer
+			found, err := config.LookUpResults(ctx, ids)
+			for position := 0; position < len(found) && err == nil; position++ {
+				results[indexes[position]] = found[position]
+			}
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+// requireVersion5 keeps an item of an extended kind out of the batches of a network that cannot have it.
+func (g *Gateway) requireVersion5(ctx context.Context) error {
+	activation, err := g.config.Client.GetVersion5Activation(ctx)
+	if err == nil && !activation.IsActive {
+		return client.NewProblem(client.CodeWrongFormat, "%v", types.ErrLegacyKind)
+	}
+	return err
+}
