@@ -19,15 +19,19 @@ type versionAnswer struct {
 }
 
 func hasReceipt(outcome *record.Outcome) bool {
-	return outcome.Status == types.StatusSettled || outcome.Status == types.StatusRejected
+	switch outcome.Status {
+	case types.StatusSettled, types.StatusRejected, types.StatusReserved, types.StatusQueued, types.StatusCanceled, types.StatusTimedOut:
+		return true
+	}
+	return false
 }
 
-// getOutcome returns the version that has the ID's outcome, or nil.
+// getOutcome returns the version that has the ID's first outcome, or nil.
 func (s *idState) getOutcome() (version *sentTransfer, at position, code byte) {
 	if s.proven != nil {
 		return s.proven, s.receipt, s.code
 	}
-	return s.paid, s.entry, codeSettled
+	return s.paid, s.entry, s.entryCode
 }
 
 // checkProvingBlocks requires that finalized blocks proved the receipts in answer.
@@ -98,7 +102,7 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer versionAnswer) {
 		} else if included, at, _ := version.id.getOutcome(); included == version {
 			k.exactlyOnce.addViolation("node %d refused %s as id_conflict, but that content has the outcome at %v", node, formatID(&version.Transfer), at)
 		}
-	case record.KindPayment, record.KindDuplicate, record.KindResigned, record.KindOverdraft:
+	case record.KindPayment, record.KindDuplicate, record.KindResigned, record.KindOverdraft, record.KindLargePayment, record.KindResolution:
 		k.receipts.addViolation("node %d refused the valid %s as %s", node, formatID(&version.Transfer), refusal)
 	}
 }
@@ -127,6 +131,9 @@ func (k *idChecker) checkLookup(lookup *spilledLookup) {
 	k.reads.addCount("lookup_count", 1)
 	answer := &lookup.Outcome
 	included, at, code := state.getOutcome()
+	if state.later != nil && state.later.at.height <= lookup.AtHeight {
+		at, code = state.later.at, state.later.code
+	}
 	var isRight bool
 	switch {
 	case hasReceipt(answer) && included != nil:

@@ -93,7 +93,7 @@ type checker struct {
 type verdicts struct {
 	agreement, accountability, honestKeys, penalties, liveness *verdict
 	exactlyOnce, receipts, expiry, reads, payouts, takeover    *verdict
-	proposals, waits                                           *verdict
+	proposals, waits, openPayments                             *verdict
 	all                                                        []*verdict
 }
 
@@ -117,6 +117,7 @@ func newVerdicts() *verdicts {
 	v.takeover = addVerdict(0, "a standby takes over within 10 s", "no standby had to take over")
 	v.proposals = addVerdict(0, "a proposal takes effect with two thirds of the stake", "no proposal was submitted")
 	v.waits = addVerdict(0, "a connected quorum can form a permit", "no quorum was known to be connected")
+	v.openPayments = addVerdict(0, "holds and queued payments end once, by their rules", "no hold or queued payment was in a block")
 	return v
 }
 

@@ -28,6 +28,7 @@ const (
 	takeover
 	proposals
 	waits
+	openPayments
 )
 
 // runChecker also requires the same verdicts with several partitions in files as with one in memory.
@@ -57,7 +58,7 @@ func requirePass(t testing.TB, results []record.Verdict, unexercised ...int) {
 
 func TestCorrectHistoryPassesWithItsFigures(t *testing.T) {
 	results := runChecker(t, Options{}, buildFixture(newPlan()).writeShards(t)...)
-	requirePass(t, results, accountability, expiry)
+	requirePass(t, results, accountability, expiry, openPayments)
 	for index, figures := range map[int]map[string]float64{
 		agreement:  {"verified_block_count": 29, "receipt_count": 87},
 		honestKeys: {"compared_key_count": 6},
@@ -81,9 +82,9 @@ func TestShardsPassAloneAndTogetherWithoutTimeline(t *testing.T) {
 	f.removeTimeline()
 	f.MisbehavingValidators = nil
 	directories, options := f.writeShards(t), Options{MisbehavingValidators: []int{int(offender)}}
-	requirePass(t, runChecker(t, options, directories...), accountability, expiry)
+	requirePass(t, runChecker(t, options, directories...), accountability, expiry, openPayments)
 	// Shard 1 observes the standby, but not the other instance.
-	requirePass(t, runChecker(t, options, directories[1]), accountability, expiry, takeover)
+	requirePass(t, runChecker(t, options, directories[1]), accountability, expiry, takeover, openPayments)
 	results := runChecker(t, Options{MisbehavingValidators: []int{1}}, directories...)
 	if len(results[honestKeys].Violations) == 0 || len(results[penalties].Violations) == 0 {
 		t.Errorf("verdicts are %+v, expected a false penalty of validator 6 and a missed one of validator 1", results)
@@ -93,7 +94,7 @@ func TestShardsPassAloneAndTogetherWithoutTimeline(t *testing.T) {
 func TestReportedForkPassesPromise2(t *testing.T) {
 	f := buildFixture(newPlan())
 	f.addReportedFork()
-	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover, proposals)
+	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover, proposals, openPayments)
 }
 
 func TestForgedAndRefusedVotesNeedNoPenalty(t *testing.T) {
@@ -104,7 +105,7 @@ func TestForgedAndRefusedVotesNeedNoPenalty(t *testing.T) {
 	forged := f.signEvidence(offender)
 	forged.First.Signers, forged.Second.Signers = types.NewBitmap(1), types.NewBitmap(1)
 	f.showVotes(1, forged.First, forged.Second)
-	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), accountability, penalties, expiry)
+	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), accountability, penalties, expiry, openPayments)
 }
 
 func (f *fixture) removeTimeline() { f.HasFaultTimeline, f.processEvents = false, nil }

@@ -39,6 +39,9 @@ type plan struct {
 	evidenceSlot                   float64
 	penaltiesByHeight              map[uint64]types.NodeID
 	withdrawalHeight, payoutHeight uint64
+	// A single shard has spareAccountCount further accounts of each member, which only script uses.
+	spareAccountCount int
+	script            script
 	// afterBlock, unless nil, is called after each block, and may remove the transfers from the fixture.
 	afterBlock func(*fixture)
 }
@@ -59,6 +62,8 @@ type shardFixture struct {
 	requests         []record.Request
 	lookups          []record.Lookup
 	entries          []record.Entry
+	finalReceipts    []record.FinalReceipt
+	notices          []record.Notice
 	opening, closing []record.Balances
 }
 
@@ -77,6 +82,8 @@ type fixture struct {
 	deposits  map[types.NodeID]uint64
 	changes   map[types.Account]uint64
 	penalties []client.Penalty
+	// scriptedPositions has the position of each item of script, by ID.
+	scriptedPositions map[string]position
 }
 
 func getMemberName[T int | types.NodeID](index T) string { return "member" + strconv.Itoa(int(index)) }
@@ -127,6 +134,7 @@ func (f *fixture) showVotes(slots float64, votes ...types.Aggregate) {
 
 func buildFixture(p *plan) *fixture {
 	f := &fixture{plan: p, shards: make([]shardFixture, p.shardCount), deposits: map[types.NodeID]uint64{}, changes: map[types.Account]uint64{}}
+	f.scriptedPositions = map[string]position{}
 	f.genesis = types.Genesis{Time: time.Unix(1_800_000_000, 0), SlotMilliseconds: 2000, UnbondingBlocks: 2, MaxBlockTransfers: 600_000}
 	f.Manifest = &record.Manifest{
 		Version: record.Version, Start: f.getTime(0), Finish: f.getTime(float64(p.slotCount) + 0.5),
@@ -207,7 +215,7 @@ func (f *fixture) appendBlock(slot uint64) {
 		f.penalties = append(f.penalties, client.Penalty{AtBlock: client.AtBlock{Height: header.Height}, Validator: validator, Amount: fmt.Sprint(f.deposits[validator])})
 		f.moveDeposit(header.Height, 0, types.EntryPenalty, validator, treasuryAccount)
 	}
-	leaves := f.appendTransfers(&header, len(block.Votes.Evidence))
+	leaves := f.appendScript(&header, f.appendTransfers(&header, len(block.Votes.Evidence)))
 	if header.Height == f.withdrawalHeight {
 		removed = append(removed, types.Validator{Index: withdrawer})
 	}
@@ -303,7 +311,7 @@ func (f *fixture) readState(getStream func(*shardFixture) *[]record.Balances) *r
 		addRange(types.TreasuryMember, 0, 1)
 		for index := range f.validatorCount {
 			addRange(getMemberName(index), 0, 1)
-			addRange(getMemberName(index), 1+shardIndex*f.accountsPerShard, f.accountsPerShard)
+			addRange(getMemberName(index), 1+shardIndex*f.accountsPerShard, f.accountsPerShard+f.spareAccountCount)
 		}
 	}
 	return state
@@ -317,12 +325,14 @@ func (f *fixture) writeShards(t testing.TB) (directories []string) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		f.Shard = record.Shard{Index: index, Count: f.shardCount, FirstAccount: uint32(1 + index*f.accountsPerShard), AccountCount: uint32(f.accountsPerShard)}
+		f.Shard = record.Shard{Index: index, Count: f.shardCount, FirstAccount: uint32(1 + index*f.accountsPerShard), AccountCount: uint32(f.accountsPerShard + f.spareAccountCount)}
 		record.Statuses.Append(w, slices.DeleteFunc(slices.Clone(f.statuses), func(sample record.StatusSample) bool { return sample.Node%f.shardCount != index })...)
 		record.Transactions.Append(w, s.transactions...)
 		record.Requests.Append(w, s.requests...)
 		record.Lookups.Append(w, s.lookups...)
 		record.Entries.Append(w, s.entries...)
+		record.FinalReceipts.Append(w, s.finalReceipts...)
+		record.Notices.Append(w, s.notices...)
 		record.OpeningBalances.Append(w, s.opening...)
 		record.ClosingBalances.Append(w, s.closing...)
 		record.Votes.Append(w, f.votes...)

@@ -174,35 +174,61 @@ const (
 	codeInsufficientFunds = 2
 	codeUnknownAccount    = 3
 	codeAtomicFailure     = 4
+	codeLimitExceeded     = 13
 	codeMemberSuspended   = 15
 	codeDuplicatePayment  = 23
+	codeReserved          = 32
+	codeQueued            = 33
+	codeRejectedByPayee   = 34
+	codeCanceled          = 35
+	codeTimedOut          = 36
+	codeUnknownPayment    = 37
+	codeNotAuthorized     = 38
 	codeInvalid           = 255
 )
 
+// codeNames has the reason of each rejection, and the status of each other outcome.
+var codeNames = map[byte]string{
+	codeSettled: "settled", codeInsufficientFunds: "insufficient_funds", codeUnknownAccount: "unknown_account",
+	codeAtomicFailure: "atomic_failure", codeLimitExceeded: "limit_exceeded", codeMemberSuspended: "member_suspended",
+	codeDuplicatePayment: "duplicate_payment", codeReserved: "reserved", codeQueued: "queued",
+	codeRejectedByPayee: "rejected_by_payee", codeCanceled: "canceled", codeTimedOut: "timed_out",
+	codeUnknownPayment: "unknown_payment", codeNotAuthorized: "not_authorized",
+}
+
 func getOutcomeCode(outcome *record.Outcome) byte {
-	switch {
-	case (outcome.Status == types.StatusSettled) != (outcome.Reason == ""):
-		return codeInvalid
-	case outcome.Reason == "":
+	if outcome.Status == types.StatusSettled && outcome.Reason == "" {
 		return codeSettled
-	case outcome.Reason == "insufficient_funds":
-		return codeInsufficientFunds
-	case outcome.Reason == "unknown_account":
-		return codeUnknownAccount
-	case outcome.Reason == "atomic_failure":
-		return codeAtomicFailure
-	case outcome.Reason == "member_suspended":
-		return codeMemberSuspended
-	case outcome.Reason == "duplicate_payment":
-		return codeDuplicatePayment
+	}
+	for code, name := range codeNames {
+		status, reason := types.StatusRejected, name
+		if code == codeSettled || isOpenCode(code) || code == codeCanceled || code == codeTimedOut {
+			status, reason = types.Status(name), ""
+		}
+		if outcome.Status == status && outcome.Reason == reason {
+			return code
+		}
 	}
 	return codeInvalid
 }
 
 // hashLeaf returns a leaf of protocol version 2, the lowest under which a load runs.
 func hashLeaf(t *record.Transfer, key types.PublicKey, code byte) types.Hash {
-	const itemTypeTransfer = 0x81
-	return sha256.Sum256(make(layout, 0, 128).addBytes(itemTypeTransfer, code).addBytes(key[:]...).addText8(t.From.Member).addTransfer(t))
+	const keyFlag = 0x80
+	itemType := keyFlag | byte(cmp.Or(t.Kind, types.ItemTransfer))
+	return sha256.Sum256(make(layout, 0, 128).addBytes(itemType, code).addBytes(key[:]...).addText8(t.From.Member).addTransfer(t).addTerms(t))
+}
+
+func (l layout) addTerms(t *record.Transfer) layout {
+	switch t.Kind {
+	case types.ItemHold:
+		return l.addUint64(uint64(t.Deadline))
+	case types.ItemQueued:
+		return l.addUint64(uint64(t.Deadline)).addBytes(t.Priority)
+	case types.ItemReject:
+		return l.addBytes(t.ReasonCode[:]...)
+	}
+	return l
 }
 
 func (l layout) addTransfer(t *record.Transfer) layout {

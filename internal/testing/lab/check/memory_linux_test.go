@@ -72,7 +72,7 @@ func BenchmarkPeakLoad(b *testing.B) {
 			b.Run("check", func(b *testing.B) {
 				measureUsage(b, func() {
 					results := testnet.Must(Run(directory))
-					requirePass(b, results, accountability, expiry)
+					requirePass(b, results, accountability, expiry, openPayments)
 					if actual := results[agreement].Figures["receipt_count"]; actual != float64(transferCount) {
 						b.Errorf("receipt_count is %v, expected %d", actual, transferCount)
 					}

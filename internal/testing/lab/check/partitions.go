@@ -23,6 +23,8 @@ type partitions struct {
 	entries       *spill[includedTransfer, *includedTransfer]
 	lookups       *spill[spilledLookup, *spilledLookup]
 	secondaryUses *spill[secondaryUse, *secondaryUse]
+	finalReceipts *spill[record.FinalReceipt, *record.FinalReceipt]
+	notices       *spill[record.Notice, *record.Notice]
 	// rejections has the insufficient_funds receipts, partitioned by height.
 	rejections *spill[includedTransfer, *includedTransfer]
 }
@@ -43,6 +45,8 @@ func newPartitions(config spillConfig, s *shard) (*partitions, error) {
 		entries:        newSpill[includedTransfer](config, prefix+"entries"),
 		lookups:        newSpill[spilledLookup](config, prefix+"lookups"),
 		secondaryUses:  newSpill[secondaryUse](config, prefix+"secondary-uses"),
+		finalReceipts:  newSpill[record.FinalReceipt](config, prefix+"final-receipts"),
+		notices:        newSpill[record.Notice](config, prefix+"notices"),
 		rejections:     newSpill[includedTransfer](config, prefix+"rejections"),
 	}, nil
 }
@@ -65,12 +69,22 @@ func visitStream[T any](directory string, stream record.Stream[T], visit func(*T
 	return nil
 }
 
-// partitionLoad reads the generator's streams, and fills versions, lookups and rejections.
+// partitionLoad reads the generator's streams, and fills versions, lookups, finalReceipts, notices and rejections.
 func (k *shardChecker) partitionLoad() error {
 	var group errgroup.Group
 	group.Go(k.partitionTransactions)
 	group.Go(k.partitionAnswers)
 	group.Go(k.partitionLookups)
+	group.Go(func() error {
+		return visitStream(k.shard.directory, record.FinalReceipts, func(receipt *record.FinalReceipt) {
+			k.finalReceipts.addValue(k.findIDPartition(memberID{receipt.Member, receipt.ID}), receipt)
+		})
+	})
+	group.Go(func() error {
+		return visitStream(k.shard.directory, record.Notices, func(notice *record.Notice) {
+			k.notices.addValue(k.findIDPartition(getMemberID(&notice.Transfer)), notice)
+		})
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -173,7 +187,7 @@ func (k *shardChecker) addRejections(version *sentTransfer) {
 		outcome := &version.answers[index].outcome
 		if hasReceipt(outcome) && getOutcomeCode(outcome) == codeInsufficientFunds && !version.transaction.isAtomic {
 			at := position{outcome.Height, outcome.Index}
-			k.rejections.addValue(at.height, &includedTransfer{version.Transfer, at})
+			k.rejections.addValue(at.height, &includedTransfer{Transfer: version.Transfer, at: at})
 		}
 	}
 }

@@ -61,9 +61,9 @@ func (c *checker) checkProposalEffects(s *shard) {
 	}
 }
 
-// checkSuspension ignores the outcomes that may precede the ledger's test for a suspension.
+// checkSuspension ignores the outcomes that may precede the ledger's test for a suspension. A suspended member can still resolve.
 func (k *shardChecker) checkSuspension(version *sentTransfer, at position, code byte) {
-	if code == codeUnknownAccount || code == codeAtomicFailure {
+	if code == codeUnknownAccount || code == codeAtomicFailure || isResolution(&version.Transfer) {
 		return
 	}
 	if isSuspended := k.shard.isSuspended(version.From.Member, at.height); isSuspended != (code == codeMemberSuspended) {

@@ -21,6 +21,7 @@ type replay struct {
 	deposits map[types.NodeID]*deposit
 	// blockRejections has the current block's unchecked insufficient_funds receipts, in ledger order.
 	blockRejections []*includedTransfer
+	openState
 }
 
 // replayLedger holds one block's entries at a time, and partitions the transfers among them by ID.
@@ -30,9 +31,14 @@ func (k *shardChecker) replayLedger() error {
 	if err := cmp.Or(openingErr, closingErr); err != nil {
 		return err
 	}
-	r := &replay{shardChecker: k, balances: map[string][]record.Balances{}}
+	r := &replay{shardChecker: k, balances: map[string][]record.Balances{}, openState: newOpenState()}
 	for _, balances := range opening {
 		r.balances[balances.Member] = append(r.balances[balances.Member], balances)
+		for offset, amount := range balances.Reserved {
+			if amount > 0 {
+				r.reserved[types.Account{Member: balances.Member, Number: balances.FirstAccount + uint32(offset)}] = amount
+			}
+		}
 	}
 	r.openDeposits()
 	if len(closing) != len(opening) {
@@ -81,8 +87,8 @@ func (r *replay) checkRejectionsBefore(at position) {
 	for len(r.blockRejections) > 0 && comparePositions(r.blockRejections[0].at, at) < 0 {
 		transfer := &r.blockRejections[0].Transfer
 		r.blockRejections = r.blockRejections[1:]
-		if balance := r.findBalance(transfer.From); balance != nil && *balance >= transfer.Amount {
-			r.receipts.addViolation("%s was rejected as insufficient_funds, but balance %d covers amount %d", formatID(transfer), *balance, transfer.Amount)
+		if available := r.getAvailable(transfer.From); available >= transfer.Amount {
+			r.receipts.addViolation("%s was rejected as insufficient_funds, but balance %d covers amount %d", formatID(transfer), available, transfer.Amount)
 		}
 	}
 }
@@ -103,15 +109,20 @@ func (r *replay) findBalance(account types.Account) *uint64 {
 func (r *replay) applyBlock(block *client.Block, entries []*record.Entry) {
 	var penaltyCount uint32
 	added, paid := map[types.NodeID]uint64{}, map[types.NodeID]uint64{}
+	r.applyTimeouts(block, entries)
 	for index, entry := range entries {
 		if (index > 0 && entry.Index <= entries[index-1].Index) || !r.hasValidAccounts(entry) {
 			r.reads.addViolation("the %s entry %d of block %d, from %v to %v, is out of order or has the wrong accounts", entry.Kind, entry.Index, entry.Height, entry.From, entry.To)
 		}
 		at := position{entry.Height, entry.Index - penaltyCount}
 		r.checkRejectionsBefore(at)
+		if entry.Transfer.Kind != 0 {
+			r.applyOpenEntry(entry, at)
+			continue
+		}
 		switch entry.Kind {
 		case types.EntryTransfer:
-			r.entries.addValue(r.findIDPartition(getMemberID(&entry.Transfer)), &includedTransfer{entry.Transfer, at})
+			r.entries.addValue(r.findIDPartition(getMemberID(&entry.Transfer)), &includedTransfer{Transfer: entry.Transfer, at: at})
 		case types.EntryPenalty:
 			penaltyCount++
 			r.checkPenalty(block, entry)
@@ -124,6 +135,7 @@ func (r *replay) applyBlock(block *client.Block, entries []*record.Entry) {
 		r.moveAmount(entry)
 	}
 	r.checkRejectionsBefore(position{height: block.Height + 1})
+	r.finishOpenPayments()
 	r.checkPayouts(block, paid)
 	if block.Header.EndsEra {
 		r.applySetChange(&block.Header, added)
@@ -135,6 +147,8 @@ func (r *replay) hasValidAccounts(entry *record.Entry) bool {
 	switch entry.Kind {
 	case types.EntryTransfer:
 		return !isFromDeposit && !isToDeposit
+	case types.EntryNotice:
+		return entry.Transfer.Kind != 0
 	case types.EntryDeposit:
 		return isToDeposit && entry.From.Member == r.getDeposit(types.NodeID(entry.To.Number)).member
 	case types.EntryPayout:
@@ -148,12 +162,20 @@ func (r *replay) hasValidAccounts(entry *record.Entry) bool {
 }
 
 func (r *replay) moveAmount(entry *record.Entry) {
+	r.debitPayer(entry)
+	r.creditPayee(entry)
+}
+
+func (r *replay) debitPayer(entry *record.Entry) {
 	if balance := r.findBalance(entry.From); balance != nil {
-		if *balance < entry.Amount {
-			r.receipts.addViolation("overdraft: entry %d of block %d takes %d from %v, which has %d", entry.Index, entry.Height, entry.Amount, entry.From, *balance)
+		if available := *balance - min(*balance, r.reserved[entry.From]); available < entry.Amount {
+			r.receipts.addViolation("overdraft: entry %d of block %d takes %d from %v, which has %d available", entry.Index, entry.Height, entry.Amount, entry.From, available)
 		}
 		*balance -= entry.Amount
 	}
+}
+
+func (r *replay) creditPayee(entry *record.Entry) {
 	if balance := r.findBalance(entry.To); balance != nil {
 		*balance += entry.Amount
 	}
@@ -169,6 +191,9 @@ func (r *replay) compareBalances(closing []record.Balances, height uint64) []rec
 				r.reads.addViolation("%v has a closing balance, but no opening balance", account)
 			} else if actual != *expected {
 				r.reads.addViolation("%v has balance %d at height %d, but the entries give %d", account, actual, balances.Height, *expected)
+			}
+			if offset < len(balances.Reserved) && r.shard.Shard.OwnsAccount(account) && balances.Reserved[offset] != r.reserved[account] {
+				r.reads.addViolation("%v has %d reserved at height %d, but its holds give %d", account, balances.Reserved[offset], balances.Height, r.reserved[account])
 			}
 		}
 		r.reads.markExercised(true)

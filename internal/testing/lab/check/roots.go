@@ -2,11 +2,17 @@ package check
 
 import "marlowe.example/marrow/types"
 
+// maxLaterOutcomes of a block have leaves besides those of its items.
+const maxLaterOutcomes = 1 << 18
+
 func (k *idChecker) addLeaves() {
 	for _, state := range k.orderedIDs {
 		if version, at, code := state.getOutcome(); version != nil {
 			leaf := hashLeaf(&version.Transfer, k.ownerKeys[version.From.Member], code)
 			k.leaves.addValue(at.height, &indexedLeaf{at.index, leaf})
+			if later := state.later; later != nil {
+				k.leaves.addValue(later.at.height, &indexedLeaf{later.at.index, hashLaterLeaf(later.code, later.ReasonCode, at, leaf)})
+			}
 			for offset, id := range version.secondaryIDs {
 				leaf = hashSecondaryLeaf(id, &version.Transfer, k.ownerKeys[version.From.Member], code)
 				k.leaves.addValue(at.height, &indexedLeaf{at.index + 1 + uint32(offset), leaf})
@@ -29,7 +35,7 @@ func (c *checker) checkOutcomeRoots() error {
 }
 
 func (c *checker) checkOutcomeRoot(header *types.Header, leaves []*indexedLeaf) {
-	if header.OutcomeCount > min(c.genesis.MaxBlockTransfers, types.MaxItemsPerBlock) {
+	if header.OutcomeCount > min(c.genesis.MaxBlockTransfers, types.MaxItemsPerBlock)+maxLaterOutcomes {
 		c.receipts.addViolation("block %d has %d outcomes, more than genesis allows", header.Height, header.OutcomeCount)
 		return
 	}

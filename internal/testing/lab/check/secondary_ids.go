@@ -1,8 +1,6 @@
 package check
 
 import (
-	"crypto/sha256"
-
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/testing/lab/record"
@@ -27,7 +25,7 @@ func (u *secondaryUse) Code(c *codec.Coder) {
 func (k *idChecker) addSecondaryUses() {
 	for _, state := range k.orderedIDs {
 		use := secondaryUse{
-			isPaid:      state.paid != nil,
+			isPaid:      state.isApplied(),
 			isDuplicate: state.proven != nil && state.code == codeDuplicatePayment,
 		}
 		for _, version := range state.versions {
@@ -71,10 +69,19 @@ func (k *shardChecker) checkSecondaryUses(_ uint64, uses []*secondaryUse) {
 
 // hashSecondaryLeaf returns the leaf of a secondary ID of t, whose own outcome is transferCode.
 func hashSecondaryLeaf(id string, t *record.Transfer, key types.PublicKey, transferCode byte) types.Hash {
-	const itemType, codeUnused, codeUsed = 0x84, 24, 25
+	const itemType, codeUnused, codeUsed, codeOfReserved, codeOfQueued = 0x84, 24, 25, 39, 40
 	code := byte(codeUnused)
-	if transferCode == codeSettled {
+	switch transferCode {
+	case codeSettled:
 		code = codeUsed
+	case codeReserved:
+		code = codeOfReserved
+	case codeQueued:
+		code = codeOfQueued
 	}
-	return sha256.Sum256(layout{itemType, code}.addBytes(key[:]...).addText8(t.From.Member).addText8(id).addTransfer(t))
+	leaf := layout{itemType, code}.addBytes(key[:]...).addText8(t.From.Member).addText8(id).addTransfer(t)
+	if t.Kind != 0 {
+		leaf = leaf.addBytes(byte(t.Kind)).addTerms(t)
+	}
+	return leaf.computeHash()
 }

@@ -87,12 +87,22 @@ func (t *sentTransfer) Code(c *codec.Coder) {
 type includedTransfer struct {
 	record.Transfer
 	at position
+	// The remaining fields are zero unless Kind is set. The transfer of a later outcome has that outcome's ReasonCode.
+	code    byte
+	isLater bool
+	// lacksSubject marks a resolution of a payment that is not open in this shard.
+	lacksSubject bool
 }
 
 func (t *includedTransfer) Code(c *codec.Coder) {
 	t.Transfer.Code(c)
 	record.CodeInteger(c, &t.at.height)
 	record.CodeInteger(c, &t.at.index)
+	if t.Kind != 0 {
+		c.Uint8(&t.code)
+		c.Bool(&t.isLater)
+		c.Bool(&t.lacksSubject)
+	}
 }
 
 // spilledLookup is a lookup without an error. It is spilled without Sent.

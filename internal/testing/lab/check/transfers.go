@@ -25,9 +25,18 @@ type idState struct {
 	proven  *sentTransfer
 	receipt position
 	code    byte
-	// paid is the version that the ledger's entry matches.
-	paid  *sentTransfer
-	entry position
+	// paid is the version that the ledger's entry matches. A plain transfer has an entry only if it has settled.
+	paid      *sentTransfer
+	entry     position
+	entryCode byte
+	// hasFinalReceipt and hasNotice say what payer and payee got. later is the ledger's later outcome, or nil.
+	hasFinalReceipt, hasNotice bool
+	later                      *includedTransfer
+}
+
+// isApplied reports whether the ledger has settled, reserved or queued the ID.
+func (s *idState) isApplied() bool {
+	return s.paid != nil && (s.entryCode == codeSettled || isOpenCode(s.entryCode))
 }
 
 type memberID struct{ member, id string }
@@ -100,7 +109,9 @@ func (k *shardChecker) checkIDs(partition uint64) error {
 	versions, versionsErr := k.versions.takePartition(partition)
 	entries, entriesErr := k.entries.takePartition(partition)
 	lookups, lookupsErr := k.lookups.takePartition(partition)
-	if err := cmp.Or(versionsErr, entriesErr, lookupsErr); err != nil {
+	finalReceipts, finalReceiptsErr := k.finalReceipts.takePartition(partition)
+	notices, noticesErr := k.notices.takePartition(partition)
+	if err := cmp.Or(versionsErr, entriesErr, lookupsErr, finalReceiptsErr, noticesErr); err != nil {
 		return err
 	}
 	c := newIDChecker(k, versions)
@@ -109,9 +120,20 @@ func (k *shardChecker) checkIDs(partition uint64) error {
 		return nil
 	}
 	for _, entry := range entries {
-		c.matchTransfer(entry)
+		if entry.isLater {
+			c.matchLaterOutcome(entry)
+		} else {
+			c.matchTransfer(entry)
+		}
 	}
 	c.compareReceiptsWithEntries()
+	for _, receipt := range finalReceipts {
+		c.checkFinalReceipt(receipt)
+	}
+	for _, notice := range notices {
+		c.checkNotice(notice)
+	}
+	c.checkDelivery()
 	for _, answer := range deferred {
 		c.checkAnswerWithoutReceipt(answer)
 	}
@@ -158,7 +180,9 @@ func (k *idChecker) matchTransfer(entry *includedTransfer) {
 	case state != nil:
 		for _, version := range state.versions {
 			if version.Transfer == *transfer {
-				state.paid, state.entry = version, at
+				if state.paid, state.entry, state.entryCode = version, at, entry.code; entry.lacksSubject {
+					k.checkLostRace(entry)
+				}
 				return
 			}
 		}
@@ -175,7 +199,7 @@ func (k *idChecker) compareReceiptsWithEntries() {
 		}
 		if state.paid != nil {
 			entryCount++
-			k.checkInclusion(state.paid, state.entry, codeSettled)
+			k.checkInclusion(state.paid, state.entry, state.entryCode)
 		}
 		if state.proven == nil {
 			continue
@@ -184,13 +208,15 @@ func (k *idChecker) compareReceiptsWithEntries() {
 		if state.code == codeInsufficientFunds && !state.proven.transaction.isAtomic {
 			rejectionCount++
 		}
+		needsEntry := state.code == codeSettled || state.proven.Kind != 0
 		switch transfer := &state.proven.Transfer; {
-		case state.code != codeSettled && state.paid != nil:
-			k.exactlyOnce.addViolation("%s was rejected at %v, and moved money at %v", formatID(transfer), state.receipt, state.entry)
+		case state.paid != nil && state.code != state.entryCode:
+			k.exactlyOnce.addViolation("%s has a receipt with outcome code %d at %v, and code %d in the ledger at %v",
+				formatID(transfer), state.code, state.receipt, state.entryCode, state.entry)
 		case state.receipt.height > k.shard.Closing.Height,
-			state.code == codeSettled && (state.paid == nil || state.entry != state.receipt || state.paid.Transfer != *transfer):
+			needsEntry && (state.paid == nil || state.entry != state.receipt || state.paid.Transfer != *transfer):
 			k.agreement.addViolation("lost receipt: the final ledger does not have %s at %v", formatID(transfer), state.receipt)
-		case state.code != codeSettled:
+		case !needsEntry:
 			k.checkInclusion(state.proven, state.receipt, state.code)
 		}
 	}
@@ -238,7 +264,9 @@ func (k *shardChecker) checkInclusion(version *sentTransfer, at position, code b
 		isAllowed = isAllowed && version.transaction.isAtomic
 	case codeDuplicatePayment:
 		isAllowed = kind == record.KindRepeatedReference
-	case codeInvalid:
+	case codeLimitExceeded, codeReserved, codeQueued, codeTimedOut, codeUnknownPayment, codeNotAuthorized:
+		isAllowed = isAllowed && version.Kind != 0 // The replay judges these.
+	case codeRejectedByPayee, codeCanceled, codeInvalid:
 		isAllowed = false
 	}
 	if !isAllowed {

@@ -3,6 +3,7 @@ package load
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
@@ -31,6 +32,7 @@ func NewShard(genesis *types.Genesis, nodes []int, shardIndex, shardCount int) (
 // account number, and sums the changes that receipts prove.
 type accountTable struct {
 	shard         record.Shard
+	slot          time.Duration
 	members       []types.GenesisMember
 	memberIndexes map[string]int
 	// changes are modulo 2^64.
@@ -41,7 +43,7 @@ type accountTable struct {
 
 func newAccountTable(genesis *types.Genesis, shard record.Shard) *accountTable {
 	count := len(genesis.Members) * int(shard.AccountCount)
-	table := &accountTable{shard, genesis.Members, map[string]int{}, make([]atomic.Uint64, count), make([]atomic.Bool, count)}
+	table := &accountTable{shard, genesis.SlotDuration(), genesis.Members, map[string]int{}, make([]atomic.Uint64, count), make([]atomic.Bool, count)}
 	for index, member := range genesis.Members {
 		table.memberIndexes[member.Name] = index
 	}
@@ -63,6 +65,9 @@ func (t *accountTable) applyTransfer(transfer *types.Transfer) {
 
 func (t *accountTable) markUncertain(transfers []types.Transfer) {
 	for _, transfer := range transfers {
+		if transfer.Kind.IsResolution() {
+			continue
+		}
 		t.isUncertain[t.getIndex(transfer.From)].Store(true)
 		t.isUncertain[t.getIndex(transfer.To)].Store(true)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Submitters []Submitter
 	Shard      record.Shard
 	Writer     *record.Writer
+	// OpeningHeight is a finalized height before the load. The payees' events start after it.
+	OpeningHeight uint64
 	// ReportProblem gets each answer that no correct node gives. It is called concurrently, and ignores nil.
 	ReportProblem func(error)
 }
@@ -66,13 +68,17 @@ type Generator struct {
 	ownPositions map[string]int
 	// recordedProofs maps each proofKey to the proven height.
 	recordedProofs sync.Map
+	sequenceCount  atomic.Uint64
+	// unnoticedHolds maps the ID of each sent hold to its *hold, until the payee learns of it or it is rejected.
+	unnoticedHolds sync.Map
+	// finalWaits has the waits for final receipts, and delayedSends the answers to holds, the cancels and their funds.
+	finalWaits, delayedSends sync.WaitGroup
 
 	// The remaining fields belong to the goroutine of Run.
-	senders       errgroup.Group
-	lookups       errgroup.Group
-	sequenceCount uint64
-	requestCount  int
-	polledIDs     []types.Transfer
+	senders      errgroup.Group
+	lookups      errgroup.Group
+	requestCount int
+	polledIDs    []types.Transfer
 }
 
 // NewGenerator returns a generator for a valid config.Profile.
@@ -96,6 +102,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 	defer cancel()
 	defer g.startSlowReaders(ctx)()
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	stopPayees := g.startPayees(ctx)
 	w := newWorkload(&g.Profile, g.accounts, g.Seed, start)
 	w.payingMembers = g.listPayingMembers()
 	if g.Profile.HasProposals && g.Shard.Index == 0 {
@@ -117,15 +124,21 @@ func (g *Generator) Run(ctx context.Context, start time.Time, duration time.Dura
 			break
 		}
 		g.startRequests(ctx, record.NewTime(scheduled), payments, extras)
+		for _, delayed := range w.delayed {
+			g.sendLater(ctx, scheduled.Add(delayed.delay), g.selectNextPosition(), delayed.transaction)
+		}
 		for dueLookups += g.Profile.PollRate * tickShare; dueLookups >= 1; dueLookups-- {
 			g.startLookup(ctx)
 		}
 	}
 	_ = g.senders.Wait() // Senders record their errors.
 	_ = g.lookups.Wait() // Lookups record their errors.
+	g.finalWaits.Wait()
+	stopPayees()
+	g.delayedSends.Wait()
 	// Reading the final ledger needs the file descriptors of these connections and pending dials.
 	for _, submitter := range g.Submitters {
-		submitter.transport.CloseIdleConnections()
+		submitter.client.Close()
 	}
 }
 

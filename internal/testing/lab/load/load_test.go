@@ -1,6 +1,7 @@
 package load
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"reflect"
@@ -139,6 +140,56 @@ func TestOldPaymentsAreSignedAgainAtTheirAge(t *testing.T) {
 			repeat.kind == record.KindResigned && repeat.Expiry.Sub(payment.Expiry) == profile.OldIDAge.Duration
 	}) {
 		t.Errorf("the repeats are %+v, expected the transfers of %+v with later expiries", extras, payments)
+	}
+}
+
+// The digest is that of the workload before it had holds and queues, so that a scenario's seed keeps its meaning.
+func TestPlainWorkloadKeepsItsRandomStream(t *testing.T) {
+	profile := NewProfile()
+	profile.BatchRatio, profile.DuplicateRatio, profile.InvalidRatio, profile.OverdraftRatio = 0.01, 0.1, 0.1, 0.1
+	profile.HotRatio, profile.SecondaryIDRatio, profile.OldIDRatio = 0.2, 0.1, 0.1
+	digest := sha256.New()
+	for _, drawn := range drawTestTransactions(profile, record.Shard{Count: 1, FirstAccount: 1, AccountCount: 99}) {
+		for _, transfer := range drawn.Transfers {
+			_, _ = fmt.Fprintln(digest, drawn.kind, drawn.IsAtomic, transfer.ID, transfer.From, transfer.To, transfer.Amount)
+		}
+	}
+	if actual, expected := fmt.Sprintf("%.8x", digest.Sum(nil)), "8a2e949a165b18c6"; actual != expected {
+		t.Errorf("the workload's digest is %s, expected %s", actual, expected)
+	}
+}
+
+func TestOpenPaymentsStayAmongTheShardsPayers(t *testing.T) {
+	profile, start := NewProfile(), time.Unix(100, 0)
+	profile.HoldRatio, profile.QueueRatio, profile.BatchRatio, profile.DuplicateRatio = 1, 0.5, 0.01, 0.1
+	profile.RejectRatio, profile.SilenceRatio, profile.RaceRatio = 0.1, 0.1, 0.4
+	shard := record.Shard{Index: 1, Count: 2, FirstAccount: 50, AccountCount: 49}
+	w := newWorkload(&profile, newAccountTable(newTestGenesis(6, 100), shard), 1, start)
+	w.payingMembers = []uint32{3, 5}
+	payments, extras, _ := w.drawTick(start, 2000)
+	for _, delayed := range w.delayed {
+		extras = append(extras, delayed.transaction)
+	}
+	behaviors, kinds := map[payeeBehavior]bool{}, map[types.ItemKind]bool{}
+	for _, drawn := range append(payments, extras...) {
+		if err := drawn.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		if isRepeat := drawn.kind == record.KindDuplicate || drawn.kind == record.KindResigned; drawn.plan != nil && !isRepeat {
+			behaviors[drawn.plan.behavior] = true
+		} else if drawn.plan != nil {
+			t.Fatalf("the repeat %+v has a plan, so its payee would answer twice", drawn)
+		}
+		for _, transfer := range drawn.Transfers {
+			kinds[transfer.Kind] = true
+			isOwn := shard.OwnsAccount(transfer.From) && shard.OwnsAccount(transfer.To)
+			if transfer.Kind.HasDeadline() && (!isOwn || !slices.Contains([]string{"member3", "member5"}, transfer.To.Member)) {
+				t.Fatalf("%+v leaves the accounts of member3 and member5 in the shard", transfer)
+			}
+		}
+	}
+	if len(behaviors) != int(behaviorCount) || !kinds[types.ItemQueued] || !kinds[types.ItemCancel] {
+		t.Errorf("the behaviors are %v and the kinds %v, expected all %d, queued payments and cancels", behaviors, kinds, behaviorCount)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	maxPollRate    = 100_000
 	maxBurstFactor = 100
 	maxSlowReaders = 100_000
+	// maxQueueAccounts bounds the permutation from which each queued payment's accounts are drawn.
+	maxQueueAccounts = 1024
 	// defaultOldIDAge exceeds Rules.IDRetention, so execution has forgotten the ID.
 	defaultOldIDAge = 6 * time.Minute
 )
@@ -57,6 +59,26 @@ type Profile struct {
 	// SecondaryIDRatio of the payments have two secondary IDs on their first transfer. Each also adds two
 	// transfers with one secondary ID, and a third after OldIDAge.
 	SecondaryIDRatio float64 `toml:"secondary_id_ratio"`
+
+	// HoldRatio of the payments that are not atomic are holds, with a deadline HoldDuration after their scheduled send.
+	HoldRatio    float64           `toml:"hold_ratio"`
+	HoldDuration tomlfile.Duration `toml:"hold_duration"`
+	// A payee answers PayeeDelay after its event stream has delivered a hold, with up to AnswersPerTransaction under one signature.
+	PayeeDelay            tomlfile.Duration `toml:"payee_delay"`
+	AnswersPerTransaction int               `toml:"answers_per_transaction"`
+	// RejectRatio of the holds are rejected, and SilenceRatio get no answer.
+	RejectRatio  float64 `toml:"reject_ratio"`
+	SilenceRatio float64 `toml:"silence_ratio"`
+	// RaceRatio of the holds get competing or late answers, and as many queued payments get funds and a cancel at once.
+	RaceRatio float64 `toml:"race_ratio"`
+	// QueueRatio of the payments add a large payment between two of each shard's QueueAccountCount accounts. It waits for QueueDuration.
+	QueueRatio        float64           `toml:"queue_ratio"`
+	QueueAccountCount int               `toml:"queue_accounts"`
+	QueueDuration     tomlfile.Duration `toml:"queue_duration"`
+	// CycleRatio of those are cycles instead, and CancelRatio of the others get a cancel.
+	CycleRatio  float64 `toml:"cycle_ratio"`
+	CancelRatio float64 `toml:"cancel_ratio"`
+
 	// HasProposals makes shard 0 submit proposals and votes.
 	HasProposals bool `toml:"proposals"`
 	// PollRate is in status lookups per second, over all shards.
@@ -80,6 +102,8 @@ func NewProfile() Profile {
 	p := Profile{Rate: 500, TransfersPerTransaction: 1, Skew: 1.01, BurstFactor: 1, BatchSize: 100}
 	p.BurstInterval.Duration, p.BurstDuration.Duration, p.DrainTimeout.Duration = 10*time.Second, time.Second, 30*time.Second
 	p.OldIDAge.Duration = defaultOldIDAge
+	p.HoldDuration.Duration, p.PayeeDelay.Duration, p.AnswersPerTransaction = 7*time.Second, time.Second, 1
+	p.QueueDuration.Duration, p.QueueAccountCount, p.CycleRatio, p.CancelRatio = 10*time.Second, 32, 0.1, 0.2
 	return p
 }
 
@@ -104,11 +128,35 @@ func (p *Profile) Validate() error {
 		checkRange("old_id_age", p.OldIDAge.Duration, tickInterval, 24*time.Hour),
 		checkRange("details_ratio", p.DetailsRatio, 0, 1),
 		checkRange("secondary_id_ratio", p.SecondaryIDRatio, 0, 1),
+		p.validateOpenPayments(),
 		checkRange("poll_rate", p.PollRate, 0, maxPollRate),
 		checkRange("slow_readers", p.SlowReaderCount, 0, maxSlowReaders),
 		checkRange("max_attempts", p.MaxAttempts, 0, 1_000_000),
 		checkRange("retry_interval", p.RetryInterval.Duration, 0, time.Hour),
 		checkRange("drain_timeout", p.DrainTimeout.Duration, 0, 24*time.Hour))
+}
+
+func (p *Profile) validateOpenPayments() error {
+	checkDuration := func(key string, duration time.Duration, ratio float64) error {
+		if ratio > 0 && duration >= p.DrainTimeout.Duration {
+			return fmt.Errorf("%s is %v, expected less than drain_timeout, which is %v", key, duration, p.DrainTimeout.Duration)
+		}
+		return checkRange(key, duration, 0, types.MaxOpenDuration)
+	}
+	return errors.Join(
+		checkRange("hold_ratio", p.HoldRatio, 0, 1),
+		checkDuration("hold_duration", p.HoldDuration.Duration, p.HoldRatio),
+		checkDuration("payee_delay", p.PayeeDelay.Duration, p.HoldRatio),
+		checkRange("answers_per_transaction", p.AnswersPerTransaction, 1, types.MaxTransfersPerTransaction),
+		checkRange("reject_ratio", p.RejectRatio, 0, 1),
+		checkRange("silence_ratio", p.SilenceRatio, 0, 1),
+		checkRange("race_ratio", p.RaceRatio, 0, 1),
+		checkRange("the sum of reject_ratio, silence_ratio and race_ratio", p.RejectRatio+p.SilenceRatio+p.RaceRatio, 0, 1),
+		checkRange("queue_ratio", p.QueueRatio, 0, 1),
+		checkRange("queue_accounts", p.QueueAccountCount, 2, maxQueueAccounts),
+		checkDuration("queue_duration", p.QueueDuration.Duration, p.QueueRatio),
+		checkRange("cycle_ratio", p.CycleRatio, 0, 1),
+		checkRange("cancel_ratio", p.CancelRatio, 0, 1))
 }
 
 func checkRange[T int | float64 | time.Duration](key string, value, minimum, maximum T) error {

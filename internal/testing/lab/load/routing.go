@@ -78,8 +78,7 @@ func (g *Generator) startRequests(ctx context.Context, scheduled record.Time, pa
 			continue
 		}
 		g.registerTransactions(transactions)
-		position := g.requestCount % len(g.Shard.LoadNodes)
-		g.requestCount++
+		position := g.selectNextPosition()
 		g.senders.Go(func() error {
 			defer g.openRequestCount.Add(-1)
 			g.sendUntilFinal(ctx, scheduled, position, transactions, g.openRequestCount.Add(1) > maxOpenRequests)
@@ -88,11 +87,34 @@ func (g *Generator) startRequests(ctx context.Context, scheduled record.Time, pa
 	}
 }
 
-// registerTransactions numbers the transactions of one request, and adds an ID to the sample for lookups.
+// selectNextPosition returns the indexes in Submitters in turn.
+func (g *Generator) selectNextPosition() int {
+	g.requestCount++
+	return (g.requestCount - 1) % len(g.Shard.LoadNodes)
+}
+
+// findMemberPosition returns the index in Submitters of the client that reads the streams of member.
+func (g *Generator) findMemberPosition(member string) int {
+	if position, hasNode := g.ownPositions[member]; hasNode {
+		return position
+	}
+	return g.accounts.memberIndexes[member] % len(g.Submitters)
+}
+
+func (g *Generator) numberTransactions(transactions []*transaction) {
+	firstSequence := g.sequenceCount.Add(uint64(len(transactions))) - uint64(len(transactions))
+	for index, t := range transactions {
+		t.sequence = firstSequence + uint64(index)
+	}
+}
+
+// registerTransactions numbers the transactions of one request, registers their holds, and adds an ID to the sample for lookups.
 func (g *Generator) registerTransactions(transactions []*transaction) {
+	g.numberTransactions(transactions)
 	for _, t := range transactions {
-		t.sequence = g.sequenceCount
-		g.sequenceCount++
+		if t.plan != nil {
+			g.registerHolds(t)
+		}
 	}
 	// Random replacement keeps both recent and old IDs in the sample.
 	if len(g.polledIDs) < maxPolledIDs {

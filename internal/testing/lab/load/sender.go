@@ -68,11 +68,11 @@ func (g *Generator) submitTransactions(
 		encoded[index] = t.encoded
 	}
 	var hasSent atomic.Bool
-	ctx = client.WithSubmitTrace(ctx, func(attempt *client.SubmitAttempt) {
+	tracedCtx := client.WithSubmitTrace(ctx, func(attempt *client.SubmitAttempt) {
 		hasSent.Store(true)
-		g.recordAttempt(request, submitter.nodes[attempt.NodeIndex], attempt, transactions)
+		g.recordAttempt(ctx, request, submitter.nodes[attempt.NodeIndex], attempt, transactions)
 	})
-	if results, err := submitter.client.SubmitAndWait(ctx, encoded...); !hasSent.Load() {
+	if results, err := submitter.client.SubmitAndWait(tracedCtx, encoded...); !hasSent.Load() {
 		request.Exchange = record.NewExchange(request.FirstNode, record.Now(), err)
 		g.recordRequest(request, transactions, results)
 	}
@@ -101,18 +101,25 @@ func (g *Generator) signTransaction(t *transaction) {
 	}
 }
 
-func (g *Generator) recordAttempt(request record.Request, node int, attempt *client.SubmitAttempt, transactions []*transaction) {
+func (g *Generator) recordAttempt(
+	ctx context.Context, request record.Request, node int, attempt *client.SubmitAttempt, transactions []*transaction,
+) {
 	sent := make([]*transaction, len(attempt.TransactionIndexes))
 	for position, index := range attempt.TransactionIndexes {
 		sent[position] = transactions[index]
 	}
 	request.Attempt += attempt.RetryCount
 	request.Exchange = g.finishExchange(node, record.NewTime(attempt.SentAt), attempt.Err)
+	var opened []*openPayment
 	for position, answer := range g.recordRequest(request, sent, attempt.Results) {
 		sent[position].hasWrongFormat = answer.Refusal == client.CodeWrongFormat
 		if sent[position].isFinished = answer.IsFinal(); answer.IsFinal() {
 			g.applyResult(&request, sent[position], &attempt.Results[position])
+			opened = g.appendOpenPayments(opened, sent[position], attempt.Results[position].Outcomes)
 		}
+	}
+	if len(opened) > 0 {
+		g.startFinalWaits(ctx, request, opened)
 	}
 }
 
@@ -141,7 +148,7 @@ func (g *Generator) applyResult(request *record.Request, t *transaction, result 
 	case refusal != nil && request.Attempt > 0:
 		// The node of an earlier attempt may have accepted it.
 		g.accounts.markUncertain(t.Transfers)
-	case isSettled && t.isApplied.CompareAndSwap(false, true):
+	case isSettled && t.kind != record.KindResolution && t.isApplied.CompareAndSwap(false, true):
 		for index := range result.Outcomes {
 			if result.Outcomes[index].Status == types.StatusSettled {
 				g.accounts.applyTransfer(&t.Transfers[index])

@@ -12,8 +12,7 @@ import (
 
 // Submitter is one firm's client, with the client package's own retry and failover policy.
 type Submitter struct {
-	client    *client.Client
-	transport *http.Transport
+	client *client.Client
 	// nodes are the node indexes of the client's URLs.
 	nodes []int
 	// member runs the first node. It is empty if that is no founding validator.
@@ -43,7 +42,7 @@ func NewSubmitters(network *devnet.Network, shard record.Shard, profile *Profile
 		}
 		rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
 		submitter := &submitters[position]
-		submitter.nodes, submitter.transport = append([]int{firstNode}, others...), transport
+		submitter.nodes = append([]int{firstNode}, others...)
 		if index := int(network.Nodes[firstNode].Index); index < len(network.Genesis.Validators) {
 			submitter.member = network.Genesis.Validators[index].Member
 		}

@@ -35,13 +35,26 @@ type transaction struct {
 	hasCopy bool
 	// isApplied is shared by the transactions with the same IDs, which move money once.
 	isApplied *atomic.Bool
+	// plan is set if the transfers are holds and no repeats. Once it is sent, holds has one element for each.
+	plan  *payeePlan
+	holds []hold
 }
 
 func (t *transaction) isInvalid() bool {
 	return t.kind != record.KindPayment && slices.Contains(record.InvalidKinds, t.kind)
 }
 
-// workload draws unsigned transactions. Apart from the IDs and the expiries,
+func (t *transaction) copyForRepeat() transaction {
+	repeat := *t
+	repeat.plan = nil
+	return repeat
+}
+
+func computeExpiry(sendTime time.Time) time.Time {
+	return sendTime.Add(client.DefaultLifetime).Truncate(time.Millisecond)
+}
+
+// workload draws unsigned transactions. Apart from the IDs, the expiries and the deadlines,
 // they depend only on the seed.
 type workload struct {
 	profile  *Profile
@@ -49,7 +62,9 @@ type workload struct {
 	random   *rand.Rand
 	zipf     *rand.Zipf
 	ids      *idSource
-	expiry   time.Time
+	// scheduled and expiry are those of the current tick, and delayed has what that tick adds for later.
+	scheduled, expiry time.Time
+	delayed           []delayedTransaction
 	// payingMembers, unless empty, has the indexes of the only members that pay.
 	payingMembers []uint32
 	// oldPayments wait to be sent again. Their expiries ascend.
@@ -68,7 +83,7 @@ func newWorkload(profile *Profile, accounts *accountTable, seed uint64, start ti
 // drawTick returns payments with at least transferCount transfers in all, and
 // the further transactions that the profile adds to them.
 func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, extras []*transaction, drawnCount int) {
-	w.expiry = scheduled.Add(client.DefaultLifetime).Truncate(time.Millisecond)
+	w.scheduled, w.expiry, w.delayed = scheduled, computeExpiry(scheduled), nil
 	for drawnCount < transferCount {
 		var payment *transaction
 		if w.drawChance(w.profile.BatchRatio) {
@@ -76,6 +91,9 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 			payment.IsAtomic = w.drawChance(0.5)
 		} else {
 			payment = w.drawTransaction(record.KindPayment, w.profile.TransfersPerTransaction)
+		}
+		if !payment.IsAtomic && w.drawChance(w.profile.HoldRatio) {
+			w.convertToHolds(payment)
 		}
 		if w.drawChance(w.profile.DetailsRatio) {
 			w.accounts.addDetails(&payment.Transfers[0])
@@ -95,7 +113,10 @@ func (w *workload) drawTick(scheduled time.Time, transferCount int) (payments, e
 			extras = append(extras, w.drawOverdrafts()...)
 		}
 		if w.drawChance(w.profile.OldIDRatio) {
-			w.oldPayments = append(w.oldPayments, *payment)
+			w.oldPayments = append(w.oldPayments, payment.copyForRepeat())
+		}
+		if w.drawChance(w.profile.QueueRatio) {
+			extras = append(extras, w.drawQueueTraffic()...)
 		}
 	}
 	return payments, append(extras, w.takeOldPayments()...), drawnCount
@@ -130,11 +151,16 @@ func (w *workload) drawAccountIndex() uint32 {
 }
 
 func (w *workload) drawPayer() types.Account {
-	index, accountCount := w.drawAccountIndex(), w.accounts.shard.AccountCount
-	if len(w.payingMembers) > 0 {
-		index = w.payingMembers[int(index/accountCount)%len(w.payingMembers)]*accountCount + index%accountCount
+	return w.accounts.getAccount(w.mapToPayer(w.drawAccountIndex()))
+}
+
+// mapToPayer returns the index of a paying member's account that has the same number as the one at index.
+func (w *workload) mapToPayer(index uint32) uint32 {
+	if len(w.payingMembers) == 0 {
+		return index
 	}
-	return w.accounts.getAccount(index)
+	accountCount := w.accounts.shard.AccountCount
+	return w.payingMembers[int(index/accountCount)%len(w.payingMembers)]*accountCount + index%accountCount
 }
 
 func (w *workload) drawTransfer(from types.Account) types.Transfer {
@@ -153,11 +179,17 @@ type singleTransaction struct {
 	isApplied atomic.Bool
 }
 
-func (w *workload) newTransaction(kind record.Kind, first types.Transfer) *transaction {
+// newTransaction leaves the expiry unset.
+func newTransaction(kind record.Kind, first types.Transfer) *transaction {
 	single := &singleTransaction{transfers: [1]types.Transfer{first}}
 	t := &single.transaction
-	t.Member, t.Expiry, t.Transfers = first.From.Member, w.expiry, single.transfers[:]
-	t.kind, t.isApplied = kind, &single.isApplied
+	t.Member, t.Transfers, t.kind, t.isApplied = first.From.Member, single.transfers[:], kind, &single.isApplied
+	return t
+}
+
+func (w *workload) newTransaction(kind record.Kind, first types.Transfer) *transaction {
+	t := newTransaction(kind, first)
+	t.Expiry = w.expiry
 	return t
 }
 
@@ -173,7 +205,7 @@ func (w *workload) drawTransaction(kind record.Kind, transferCount int) *transac
 }
 
 func (w *workload) drawDuplicates(payment *transaction) []*transaction {
-	duplicate := *payment
+	duplicate := payment.copyForRepeat()
 	switch w.random.IntN(3) {
 	case 0:
 		duplicate.kind, duplicate.hasCopy, payment.hasCopy = record.KindDuplicate, true, true
@@ -225,6 +257,9 @@ func (w *workload) drawOverdrafts() []*transaction {
 		transfer := w.drawTransfer(from)
 		transfer.Amount = max(1, w.accounts.members[0].OtherBalance/100*overdraftPercent)
 		overdrafts[index] = w.newTransaction(record.KindOverdraft, transfer)
+		if w.drawChance(w.profile.HoldRatio) {
+			w.convertToHolds(overdrafts[index])
+		}
 	}
 	return overdrafts
 }

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -135,6 +136,10 @@ func (o *Observer) readBalances(
 	for index := 0; index < len(accounts) && err == nil; index++ {
 		balances.Amounts[index], err = types.ParseAmount(response.Balances[index], o.Genesis.Decimals)
 	}
+	balances.Reserved = make([]uint64, len(response.Reserved))
+	for index := 0; index < len(response.Reserved) && err == nil; index++ {
+		balances.Reserved[index], err = types.ParseAmount(response.Reserved[index], o.Genesis.Decimals)
+	}
 	return balances, err
 }
 
@@ -213,13 +218,45 @@ func (o *Observer) readBlock(ctx context.Context, c *client.Client, height uint6
 	}
 	block := &blockWithEntries{summary, make([]record.Entry, 0, int(raw.Header.OutcomeCount)/o.Shard.Count)}
 	for entry := range raw.Entries() {
-		if entry.Kind != types.EntryTransfer || o.Shard.CoversAccount(entry.From) || o.Shard.CoversAccount(entry.To) {
+		isCovered := entry.Kind != types.EntryTransfer || o.Shard.CoversAccount(entry.From) || o.Shard.CoversAccount(entry.To)
+		if isCovered && entry.ItemKind == 0 {
 			transfer := record.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Amount: entry.Amount, Memo: entry.Memo}
 			transfer.Details = entry.Details
 			block.entries = append(block.entries, record.Entry{Height: height, Index: entry.Index, Kind: entry.Kind, Transfer: transfer})
 		}
 	}
+	if extended := listOpenPaymentEntries(raw, &o.Shard); len(extended) > 0 {
+		block.entries = append(block.entries, extended...)
+		slices.SortFunc(block.entries, func(a, b record.Entry) int { return cmp.Compare(a.Index, b.Index) })
+	}
 	return block, nil
+}
+
+// listOpenPaymentEntries returns the holds, queued payments, resolutions and later outcomes in block that shard covers.
+// A resolution names the accounts 0, so each shard has all of them.
+func listOpenPaymentEntries(block *types.Block, shard *record.Shard) (entries []record.Entry) {
+	addEntry := func(leafIndex int, entry record.Entry, outcome types.Outcome) {
+		if !shard.CoversAccount(entry.From) && !shard.CoversAccount(entry.To) {
+			return
+		}
+		entry.Height, entry.Index, entry.OutcomeCode = block.Header.Height, block.Results.GetEntryIndex(leafIndex), uint8(outcome)
+		if entry.Kind = types.EntryNotice; entry.Transfer.Kind.MovesMoney(outcome) {
+			entry.Kind = types.EntryTransfer
+		}
+		entries = append(entries, entry)
+	}
+	for item := range block.Items() {
+		if (item.Kind.HasDeadline() || item.Kind.IsResolution()) && item.Outcome != types.OutcomeDuplicate {
+			addEntry(item.Index, record.Entry{Transfer: record.Transfer(item.Transfer())}, item.Outcome)
+		}
+	}
+	for offset, later := range block.Results.Later {
+		transfer := record.Transfer{From: later.From, To: later.To, Amount: later.Amount, Kind: later.Kind}
+		transfer.ReasonCode = later.ReasonCode
+		entry := record.Entry{Transfer: transfer, FirstHeight: later.FirstHeight, FirstIndex: later.FirstIndex, IsGrouped: later.IsGrouped}
+		addEntry(len(block.Results.Outcomes)+offset, entry, later.Outcome)
+	}
+	return entries
 }
 
 func (o *Observer) readEras(ctx context.Context, currentEra uint64) error {

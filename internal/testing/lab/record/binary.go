@@ -132,8 +132,20 @@ func (t *Transfer) Code(c *codec.Coder) {
 		CodeText(c, &account.Member)
 		CodeInteger(c, &account.Number)
 	}
-	hasOptionalFields := t.Memo != "" || t.Details != "" || t.SecondaryIDs != types.SecondaryIDs{}
-	if c.Bool(&hasOptionalFields); hasOptionalFields {
+	// The lowest bit says that there are optional fields, and the others are the item's kind.
+	flags := uint8(t.Kind) << 1
+	if t.Memo != "" || t.Details != "" || t.SecondaryIDs != (types.SecondaryIDs{}) {
+		flags |= 1
+	}
+	if c.Uint8(&flags); flags > 1 {
+		if c.IsDecoding() {
+			t.Kind = types.ItemKind(flags >> 1)
+		}
+		CodeInteger(c, &t.Deadline)
+		c.Uint8(&t.Priority)
+		c.Fixed(t.ReasonCode[:])
+	}
+	if flags&1 != 0 {
 		CodeText(c, &t.Memo)
 		CodeText(c, &t.Details)
 		for index := range t.SecondaryIDs {
@@ -207,7 +219,12 @@ func (e *Entry) codeRecord(c *codec.Coder) {
 	CodeInteger(c, &e.Index)
 	CodeInteger(c, &e.Height)
 	CodeText(c, &e.Kind)
-	e.Code(c)
+	if e.Code(c); e.Transfer.Kind != 0 {
+		c.Uint8(&e.OutcomeCode)
+		CodeInteger(c, &e.FirstHeight)
+		CodeInteger(c, &e.FirstIndex)
+		c.Bool(&e.IsGrouped)
+	}
 }
 
 // chunk is the values of one Stream.Append.

@@ -31,6 +31,10 @@ const (
 	KindRepeatedReference Kind = "repeated_reference"
 	// KindOverdraft marks concurrent transfers that together exceed an account's initial balance.
 	KindOverdraft Kind = "overdraft"
+	// KindLargePayment marks the queued payments, holds and transfers between the accounts that have queues.
+	KindLargePayment Kind = "large_payment"
+	// KindResolution marks accepts, rejects and cancels.
+	KindResolution Kind = "resolution"
 )
 
 // The kinds of transactions that must never settle.
@@ -116,7 +120,7 @@ type Answer struct {
 	Outcomes      []OutcomeRun `json:"outcomes,omitempty"`
 }
 
-// Outcome is a transfer's status or refusal. Settled and rejected outcomes were
+// Outcome is a transfer's status or refusal. An outcome with a Height was
 // verified against genesis. The status unknown means that the node gave no answer.
 type Outcome struct {
 	Status  types.Status `json:"status,omitzero"`

@@ -100,7 +100,12 @@ type Shard struct {
 // CoversAccount reports whether the history has the account's balances and
 // entries: those of the shard, and every account 0.
 func (s *Shard) CoversAccount(account types.Account) bool {
-	return account.Number == 0 || account.Number-s.FirstAccount < s.AccountCount
+	return account.Number == 0 || s.OwnsAccount(account)
+}
+
+// OwnsAccount reports whether the shard's load, and no other client, pays from account.
+func (s *Shard) OwnsAccount(account types.Account) bool {
+	return account.Number-s.FirstAccount < s.AccountCount
 }
 
 // LedgerState is what nodes answered at one end of the run.

@@ -26,8 +26,8 @@ const (
 	// EarlierHashes has the hashes of the blocks below Opening.Height, from 0. It is
 	// empty if the recorder found that too many.
 	EarlierHashes Stream[types.Hash] = "earlier-hashes"
-	// Entries has the entries of the recorded blocks, in order, except the transfers
-	// between two accounts that the shard does not cover.
+	// Entries has the entries of the recorded blocks, in order, except the transfers between two accounts that the shard
+	// does not cover. A hold, queued payment, resolution or later outcome that moves no money has the kind types.EntryNotice.
 	Entries Stream[Entry] = "entries"
 	// Eras has the proofs that end era 0, 1 and so on.
 	Eras Stream[types.EraProof] = "eras"
@@ -67,6 +67,8 @@ type Balances struct {
 	Member       string   `json:"member"`
 	FirstAccount uint32   `json:"first_account"`
 	Amounts      []uint64 `json:"amounts"`
+	// Reserved has the part of each amount that holds have reserved. It is empty if the node has not told.
+	Reserved []uint64 `json:"reserved,omitempty"`
 }
 
 // Entry is one ledger entry. The account "deposit/N" is the deposit of validator N.
@@ -74,7 +76,14 @@ type Entry struct {
 	Height uint64          `json:"height"`
 	Index  uint32          `json:"index"`
 	Kind   types.EntryKind `json:"kind"`
+	// Transfer has no ID, memo, details, deadline or priority in a later outcome.
 	Transfer
+	// The remaining fields are zero unless Transfer.Kind is set.
+	OutcomeCode uint8 `json:"outcome_code,omitzero"`
+	// FirstHeight and FirstIndex are set in a later outcome, and locate the leaf of the payment's item.
+	FirstHeight uint64 `json:"first_height,omitzero"`
+	FirstIndex  uint32 `json:"first_index,omitzero"`
+	IsGrouped   bool   `json:"grouped,omitzero"`
 }
 
 // ForkReport is the report that one node serves.

@@ -96,8 +96,16 @@ func TestBinaryStreamsKeepEveryField(t *testing.T) {
 	for _, other := range otherIDs {
 		transfers = append(transfers, Transfer{ID: other})
 	}
+	queued := Transfer{ID: id, Kind: types.ItemQueued, Terms: types.Terms{Deadline: 1 << 41, Priority: 255}}
+	reject := Transfer{Kind: types.ItemReject, Memo: id, Terms: types.Terms{ReasonCode: types.ReasonCode{'A', 'C'}}}
+	transfers = append(transfers, queued, reject)
 	requireRoundTrip(t, Transactions, Transaction{1 << 40, KindExpired, -1, true, transfers}, Transaction{})
-	requireRoundTrip(t, Entries, Entry{7, 8, types.EntryReward, transfers[0]}, Entry{})
+	requireRoundTrip(t, Entries, Entry{Height: 7, Index: 8, Kind: types.EntryReward, Transfer: transfers[0]}, Entry{},
+		Entry{7, 9, types.EntryNotice, queued, 36, 5, 6, true})
+	requireRoundTrip(t, Notices, Notice{7, queued}, Notice{8, transfers[0]})
+	requireRoundTrip(t, FinalReceipts, FinalReceipt{}, FinalReceipt{
+		"a", id, KindOverdraft, 1, 2, 3, 4, 5, 6, 7, types.Hash{8}, Outcome{Status: types.StatusTimedOut, Height: 9, Index: 10}, reject.ReasonCode,
+	})
 	runs := []OutcomeRun{
 		{Outcome{Status: types.StatusSettled, Height: 5, Index: 6}, 7}, {Outcome: Outcome{Refusal: "pruned"}},
 		{Outcome: Outcome{Status: types.StatusRejected, Reason: "insufficient_funds"}},

@@ -161,7 +161,7 @@ func (s Stream[T]) ReadAll(directory string) ([]T, error) {
 
 // SumTransferStreamBytes returns the compressed size of the streams in directory that grow with the load.
 func SumTransferStreamBytes(directory string) (totalBytes int64, err error) {
-	for _, stream := range []namedStream{Transactions, Requests, Lookups, Entries} {
+	for _, stream := range []namedStream{Transactions, Requests, Lookups, Entries, FinalReceipts, Notices} {
 		if info, err := os.Stat(filepath.Join(directory, stream.getFileName())); err == nil {
 			totalBytes += info.Size()
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -247,6 +247,7 @@ type namedStream interface {
 var streams = []namedStream{
 	Transactions, Requests, Lookups, Proofs, Statuses, Votes, Resources, OpeningBalances, ClosingBalances, Blocks,
 	EarlierHashes, Entries, Eras, ExportedEvidence, ForkReports, Faults, ProcessEvents, Submissions, Operations,
+	FinalReceipts, Notices,
 }
 
 // OpenStreams creates all files now, instead of at their first line. During a load,

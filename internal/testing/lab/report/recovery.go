@@ -12,6 +12,7 @@ import (
 type Window struct {
 	Name string `json:"name"`
 	Figures
+	Stages []Stage `json:"stages,omitempty"`
 }
 
 // Recovery describes the time after the last fault.

@@ -27,6 +27,7 @@ type Report struct {
 	*Resources
 	*Finality
 	*Recovery
+	Stages    []Stage          `json:"stages,omitempty"`
 	Windows   []Window         `json:"windows,omitempty"`
 	Verdicts  []record.Verdict `json:"verdicts,omitempty"`
 	Problems  []string         `json:"problems,omitempty"`
@@ -48,7 +49,7 @@ type Resources struct {
 // NewReport returns the report of a load's summary.
 func NewReport(summary *Summary) *Report {
 	figures := summary.ComputeFigures()
-	r := &Report{Figures: &figures, Problems: slices.Clone(summary.Problems)}
+	r := &Report{Figures: &figures, Stages: summary.Stages.ListQuantiles(), Problems: slices.Clone(summary.Problems)}
 	if figures.UnfinishedCount > summary.MaxUnfinishedCount {
 		r.Problems = append(r.Problems, fmt.Sprintf("%d of %d transfers got no receipt", figures.UnfinishedCount, figures.ScheduledCount))
 	}
@@ -82,11 +83,13 @@ func (r *Report) FormatText() string {
 	for _, part := range []any{r.Figures, r.Resources, r.Finality, r.Recovery} {
 		writeFields(&text, reflect.ValueOf(part).Elem())
 	}
+	writeStages(&text, r.Stages)
 	for _, w := range r.Windows {
 		fmt.Fprintf(&text, "%-29s p50_ms %v, p99_ms %v, worst_10s_p99_ms %v from %d s, ",
 			"window "+w.Name, w.P50, w.P99, w.WorstP99, w.WorstFrom)
 		fmt.Fprintf(&text, "settled_per_second %.0f, goodput_per_second %.0f, refused_per_second %.0f, unfinished_count %d\n",
 			w.SettledPerSecond, w.GoodputPerSecond, w.RefusedPerSecond, w.UnfinishedCount)
+		writeStages(&text, w.Stages)
 	}
 	for _, verdict := range r.Verdicts {
 		title := verdict.Name

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,9 +35,15 @@ func summarizeRequests(t *testing.T, shardIndex int, filter Filter, requests ...
 
 func summarizeRun(t *testing.T, manifest record.Manifest, filter Filter, requests ...record.Request) *Summary {
 	t.Helper()
+	return summarizeHistory(t, manifest, filter, requests, nil)
+}
+
+func summarizeHistory(t *testing.T, manifest record.Manifest, filter Filter, requests []record.Request, receipts []record.FinalReceipt) *Summary {
+	t.Helper()
 	directory := t.TempDir()
 	writer, openErr := record.NewWriter(directory)
 	record.Requests.Append(writer, requests...)
+	record.FinalReceipts.Append(writer, receipts...)
 	manifest.Version, manifest.Start, manifest.End = record.Version, testStart, testStart.Add(10*time.Second)
 	writeErr := errors.Join(openErr, writer.Close(), devnet.WriteJSON(filepath.Join(directory, record.ManifestFile), manifest))
 	summary, _, err := Summarize(directory, filter)
@@ -64,6 +71,35 @@ func TestLatencyRunsFromTheScheduleAndUnfinishedIsInfinite(t *testing.T) {
 	var output strings.Builder
 	if err := NewReport(summary).Print(&output, true); !errors.Is(err, ErrFailed) || !strings.Contains(output.String(), `"p99_ms": "Infinity"`) {
 		t.Errorf("error is %v with output %s, expected a failure and an infinite p99", err, output.String())
+	}
+}
+
+func TestHoldCountsAtItsFinalReceipt(t *testing.T) {
+	getTime := func(milliseconds time.Duration) record.Time { return testStart.Add(milliseconds * time.Millisecond) }
+	accepted := record.FinalReceipt{
+		Scheduled: testStart, FirstBlockTime: getTime(2000), Noticed: getTime(2400), Answered: getTime(3400),
+		BlockTime: getTime(4000), Received: getTime(4300), Outcome: record.Outcome{Status: types.StatusSettled},
+	}
+	timedOut, queued := accepted, accepted
+	timedOut.Outcome.Status, timedOut.Received, queued.Kind = types.StatusTimedOut, getTime(8000), record.KindLargePayment
+	summarizeShard := func(index int, receipts ...record.FinalReceipt) *Summary {
+		requests := []record.Request{newRequest(0, 0, 2300*time.Millisecond, types.StatusReserved, 2)}
+		return summarizeHistory(t, record.Manifest{Shard: record.Shard{Index: index, Count: 2}}, Filter{}, requests, receipts)
+	}
+	summary := summarizeShard(0, timedOut, queued)
+	if err := summary.Merge(summarizeShard(1, accepted, accepted)); err != nil {
+		t.Fatal(err)
+	}
+	figures, expectedCounts := summary.ComputeFigures(), Counts{ScheduledCount: 4, SettledCount: 2, TimedOutCount: 1}
+	if figures.Counts != expectedCounts || figures.UnfinishedCount != 1 || figures.P50 != 4300 || !math.IsInf(float64(figures.P99), 1) {
+		t.Errorf("figures are %+v, expected %+v, one unfinished hold and a p50 of 4300", figures, expectedCounts)
+	}
+	var medians []Milliseconds
+	for _, stage := range summary.Stages.ListQuantiles() {
+		medians = append(medians, stage.P50)
+	}
+	if expected := []Milliseconds{2000, 400, 1000, 600, 300}; !slices.Equal(medians, expected) {
+		t.Errorf("the stages take %v ms, expected %v", medians, expected)
 	}
 }
 

@@ -38,10 +38,11 @@ type Summary struct {
 	MaxUnfinishedCount uint64      `json:"max_unfinished_count,omitzero"`
 	FirstReceipt       record.Time `json:"first_receipt_us"`
 	LastReceipt        record.Time `json:"last_receipt_us"`
-	// Latency runs from the scheduled send time to the verified receipt, and Lag to the actual send.
+	// Latency runs from the scheduled send time to the verified final receipt, and Lag to the actual send.
 	Latency Histogram `json:"latency_ms"`
 	Lag     Histogram `json:"lag_ms"`
 	Seconds Seconds   `json:"seconds"`
+	Stages  Stages    `json:"stages_ms,omitempty"`
 	// Refusal runs from a first attempt to its refusal as overload.
 	Refusal Histogram `json:"refusal_ms"`
 	// ArrivedCount receipts arrived from Start to End, whenever their transfers were scheduled.
@@ -56,6 +57,7 @@ type Counts struct {
 	ScheduledCount uint64 `json:"scheduled_count"`
 	SettledCount   uint64 `json:"settled_count"`
 	RejectedCount  uint64 `json:"rejected_count"`
+	TimedOutCount  uint64 `json:"timed_out_count,omitempty"`
 	// RetriedCount transfers needed more than one request.
 	RetriedCount uint64 `json:"retried_count"`
 	// RefusedCount transfers were refused as overload at their first attempt.
@@ -85,13 +87,13 @@ type Figures struct {
 func newSummary() *Summary {
 	return &Summary{
 		Version: summaryVersion, Latency: Histogram{}, Lag: Histogram{}, Refusal: Histogram{}, Seconds: Seconds{},
-		BlockHashes: map[uint64]types.Hash{},
+		Stages: Stages{}, BlockHashes: map[uint64]types.Hash{},
 	}
 }
 
 // ParseSummary decodes the JSON form of a summary.
 func ParseSummary(data []byte) (*Summary, error) {
-	s := new(Summary)
+	s := &Summary{Stages: Stages{}}
 	if err := strictjson.Decode(data, s); err != nil {
 		return nil, err
 	}
@@ -116,23 +118,42 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 	if filter.From < 0 || total.End <= total.Start {
 		return nil, nil, fmt.Errorf("the window from %v until %v is empty in a run of %v", filter.From, filter.Until, duration)
 	}
+	// selectSecond counts the receipts that have arrived. It returns the summary for scheduled, or nil if filter excludes it.
+	selectSecond := func(firstNode int, scheduled, answered record.Time, receiptCount uint64) *Summary {
+		if (len(filter.Nodes) > 0 && !slices.Contains(filter.Nodes, firstNode)) || slices.Contains(filter.ExceptNodes, firstNode) {
+			return nil
+		}
+		if answered >= total.Start && answered < total.End {
+			total.ArrivedCount += receiptCount
+		}
+		second := int(scheduled.Sub(manifest.Start) / time.Second)
+		if scheduled < total.Start || scheduled >= total.End {
+			return nil
+		} else if bySecond[second] == nil {
+			bySecond[second] = newSummary()
+		}
+		return bySecond[second]
+	}
 	for request, err := range record.Requests.Read(directory) {
 		if err != nil {
 			return nil, nil, err
 		}
-		isSelected := (len(filter.Nodes) == 0 || slices.Contains(filter.Nodes, request.FirstNode)) && !slices.Contains(filter.ExceptNodes, request.FirstNode)
-		if isSelected && request.Answered >= total.Start && request.Answered < total.End {
-			total.ArrivedCount += countReceipts(request)
+		if second := selectSecond(request.FirstNode, request.Scheduled, request.Answered, countReceipts(request)); second != nil {
+			total.addRequest(request)
+			second.addRequest(request)
 		}
-		if !isSelected || request.Scheduled < total.Start || request.Scheduled >= total.End {
+	}
+	for receipt, err := range record.FinalReceipts.Read(directory) {
+		if err != nil {
+			return nil, nil, err
+		} else if receipt.Kind != record.KindPayment {
 			continue
 		}
-		second := int(request.Scheduled.Sub(manifest.Start) / time.Second)
-		if bySecond[second] == nil {
-			bySecond[second] = newSummary()
+		if second := selectSecond(receipt.FirstNode, receipt.Scheduled, receipt.Received, 1); second != nil {
+			total.addFinalReceipt(receipt)
+			total.Stages.addHold(receipt)
+			second.addFinalReceipt(receipt)
 		}
-		total.addRequest(request)
-		bySecond[second].addRequest(request)
 	}
 	switch {
 	case manifest.ExpectsFork || manifest.MaxAttempts > 0:
@@ -147,7 +168,7 @@ func Summarize(directory string, filter Filter) (*Summary, map[int]Figures, erro
 	return total, timeline, nil
 }
 
-// countReceipts counts those of payments.
+// countReceipts counts the final ones of payments.
 func countReceipts(request *record.Request) (count uint64) {
 	for _, answer := range request.Answers {
 		for _, run := range answer.Outcomes {
@@ -171,12 +192,7 @@ func (s *Summary) addRequest(request *record.Request) {
 			continue
 		}
 		for _, run := range answer.Outcomes {
-			switch count := uint64(run.RepeatCount) + 1; run.Status {
-			case types.StatusSettled:
-				s.SettledCount += count
-			case types.StatusRejected:
-				s.RejectedCount += count
-			}
+			s.addStatus(run.Status, uint64(run.RepeatCount)+1)
 		}
 	}
 	switch request.Attempt {
@@ -204,6 +220,24 @@ func (s *Summary) addRequest(request *record.Request) {
 	}
 }
 
+func (s *Summary) addFinalReceipt(receipt *record.FinalReceipt) {
+	s.addStatus(receipt.Outcome.Status, 1)
+	s.Latency.addSamples(receipt.Received.Sub(receipt.Scheduled), 1)
+	s.extendReceiptSpan(receipt.Received, receipt.Received)
+	s.BlockHashes[receipt.Outcome.Height] = receipt.BlockHash
+}
+
+func (c *Counts) addStatus(status types.Status, count uint64) {
+	switch status {
+	case types.StatusSettled:
+		c.SettledCount += count
+	case types.StatusRejected:
+		c.RejectedCount += count
+	case types.StatusTimedOut:
+		c.TimedOutCount += count
+	}
+}
+
 func (s *Summary) extendReceiptSpan(first, last record.Time) {
 	s.FirstReceipt, s.LastReceipt = min(cmp.Or(s.FirstReceipt, first), cmp.Or(first, s.FirstReceipt)), max(s.LastReceipt, last)
 }
@@ -222,6 +256,7 @@ func (s *Summary) Merge(other *Summary) error {
 	s.ScheduledCount += other.ScheduledCount
 	s.SettledCount += other.SettledCount
 	s.RejectedCount += other.RejectedCount
+	s.TimedOutCount += other.TimedOutCount
 	s.RetriedCount += other.RetriedCount
 	s.RefusedCount += other.RefusedCount
 	s.UnsentCount += other.UnsentCount
@@ -231,6 +266,9 @@ func (s *Summary) Merge(other *Summary) error {
 	s.Refusal.addHistogram(other.Refusal)
 	s.ArrivedCount += other.ArrivedCount
 	s.Seconds.addSeconds(other.Seconds)
+	for name, histogram := range other.Stages {
+		s.Stages.getHistogram(name).addHistogram(histogram)
+	}
 	s.extendReceiptSpan(other.FirstReceipt, other.LastReceipt)
 	for height, hash := range other.BlockHashes {
 		if known, isKnown := s.BlockHashes[height]; isKnown && known != hash {
@@ -259,6 +297,6 @@ func (s *Summary) ComputeFigures() Figures {
 		LagP99:           s.Lag.findQuantile(990, s.ScheduledCount),
 		LagMax:           s.Lag.findQuantile(1000, s.ScheduledCount),
 		Counts:           s.Counts,
-		UnfinishedCount:  s.ScheduledCount - s.SettledCount - s.RejectedCount,
+		UnfinishedCount:  s.ScheduledCount - s.SettledCount - s.RejectedCount - s.TimedOutCount,
 	}
 }

@@ -105,7 +105,7 @@ func (r *runner) checkDelays(history *report.History) (violations []string, err 
 			return nil, err
 		}
 		figures := summary.ComputeFigures()
-		history.Windows = append(history.Windows, report.Window{Name: window.Name, Figures: figures})
+		history.Windows = append(history.Windows, report.Window{Name: window.Name, Figures: figures, Stages: summary.Stages.ListQuantiles()})
 		checkDelay(fmt.Sprintf("p99_ms of window %q", window.Name), figures.P99, r.plan.Limits.MaxP99.Duration)
 		checkDelay(fmt.Sprintf("worst_10s_p99_ms of window %q", window.Name), figures.WorstP99, window.MaxWorstP99.Duration)
 	}

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"marlowe.example/marrow/types"
+)
+
+func (r *replay) enqueuePayment(payment *openPayment) {
+	queue := r.queues[payment.From]
+	index := slices.IndexFunc(queue, func(other *openPayment) bool { return other.Priority < payment.Priority })
+	if index < 0 {
+		index = len(queue)
+	}
+	r.queues[payment.From] = slices.Insert(queue, index, payment)
+}
+
+// checkGridlock runs after a block's releases. It requires that none is left, and sets expectedGroupSize.
+// It skips what the bounds on the block's work may have postponed.
+func (r *replay) checkGridlock() {
+	if r.expectedGroupSize = -1; r.closedCount >= maxReleases {
+		return
+	}
+	queues, paymentCount := maps.Clone(r.queues), 0
+	for account, queue := range queues {
+		if r.shard.isSuspended(account.Member, r.height) {
+			delete(queues, account)
+		} else if paymentCount += len(queue); queue[0].Amount <= r.getAvailable(account) {
+			r.openPayments.addViolation("%s stays queued, although it is first and has funds", formatID(&queue[0].Transfer))
+		}
+	}
+	// The other shards' queues share the bound, and may be longer.
+	if paymentCount*(2*r.shard.Shard.Count-1) <= maxGridlockPayments {
+		r.expectedGroupSize = r.countSettleable(queues)
+	}
+}
+
+// countSettleable returns the size of the largest prefixes of queues that leave no account negative. It shortens queues to those.
+func (r *replay) countSettleable(queues map[types.Account][]*openPayment) (count int) {
+	// The load's amounts sum to far less than 2^63.
+	netAmounts := map[types.Account]int64{}
+	for account, queue := range queues {
+		netAmounts[account] += int64(r.getAvailable(account))
+		for _, payment := range queue {
+			netAmounts[account] -= int64(payment.Amount)
+			netAmounts[payment.To] += int64(payment.Amount)
+		}
+		count += len(queue)
+	}
+	for previousCount := -1; count != previousCount; {
+		previousCount = count
+		for account, queue := range queues {
+			for ; netAmounts[account] < 0 && len(queue) > 0; queue, count = queue[:len(queue)-1], count-1 {
+				last := queue[len(queue)-1]
+				netAmounts[account] += int64(last.Amount)
+				netAmounts[last.To] -= int64(last.Amount)
+			}
+			queues[account] = queue
+		}
+	}
+	return count
+}
+
+// applyGroup applies the entries of gridlock resolution at once: all credits, and then all debits.
+func (r *replay) applyGroup() {
+	for _, entry := range r.group {
+		r.creditPayee(entry)
+	}
+	for _, entry := range r.group {
+		r.debitPayer(entry)
+	}
+}
+
+// checkGroupSize follows checkGridlock. A group without an overdraft that has the largest size is the only such group.
+func (r *replay) checkGroupSize() {
+	ownCount := 0
+	for _, entry := range r.group {
+		if r.shard.Shard.OwnsAccount(entry.From) {
+			ownCount++
+		}
+	}
+	if ownCount < r.expectedGroupSize {
+		r.openPayments.addViolation("gridlock resolution settles %d payments in block %d, expected %d", ownCount, r.height, r.expectedGroupSize)
+	}
+}
