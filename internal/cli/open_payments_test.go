@@ -223,8 +223,54 @@ func TestQueuedFileKeepsItsOrderAcrossTransactions(t *testing.T) {
 			queuedIDs = append(queuedIDs, fmt.Sprint("row-", index))
 		}
 	}
-	f.requireOutput(app.ExitOpenPayment, "pay --json --queue 10m "+f.writeFile([]byte(rows))+f.payFlags, `"settled_count": 1000`)
+	command := "pay --json " + f.writeFile([]byte(rows)) + f.payFlags
+	f.requireOutput(app.ExitUsage, command+" --queue 3s", "takes over 4s")
+	f.requireOutput(app.ExitOpenPayment, command+" --queue 10m", `"settled_count": 1000`)
 	apitest.AssertEqual(t, "the queue has the order of the file", f.listIDs("queue member-0/0") == strings.Join(queuedIDs, " "), true)
+}
+
+func TestRowsBeyondTheLimitOfOpenPaymentsKeepTheirIDs(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	var rows strings.Builder
+	rows.WriteString("id,to,amount\n")
+	for index := range types.MaxProtocolVersion().Rules().MaxMemberOpenPayments + 1 {
+		fmt.Fprintf(&rows, "row-%d,member-1,0.01\n", index)
+	}
+	f.requireOutput(app.ExitUnknownOutcome, "pay --hold 10m "+f.writeFile([]byte(rows.String()))+f.payFlags, "1 rows are not sent")
+	f.requireOutput(app.ExitUnknownOutcome, "receipt member-0 row-65536", "has no outcome")
+	// The limit's other payments are now those of another file.
+	path := f.writeFile([]byte(strings.Join(strings.SplitAfterN(strings.ReplaceAll(rows.String(), "row-", "other-"), "\n", 2002)[:2001], "")))
+	f.runCommand(app.ExitSuccess, "transfer --to member-1 --amount 999344.64"+f.payerFlag)
+	output := f.runCommand(app.ExitUnknownOutcome, "pay --json --queue 10m "+path+f.payFlags)
+	for _, expected := range []string{`"rejected_count": 1024`, "976 rows are not sent"} {
+		apitest.AssertEqual(t, "presence of "+expected+" in "+output, strings.Contains(output, expected), true)
+	}
+}
+
+func TestAcceptWithAKeyForOtherAccountsLeavesTheHoldOpen(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	key := testnet.Must(types.GenerateKey())
+	f.runCommand(app.ExitSuccess, "member keys --from-accounts 1 --add-payment-key "+key.PublicKey().String()+f.payeeFlag)
+	f.openPayment("order", "--amount 10 --hold 10m")
+	f.requireOutput(app.ExitOpenPayment, "accept member-0 order --key "+f.writeKey(key), "is still reserved")
+	f.runCommand(app.ExitSuccess, "accept member-0 order"+f.payeeFlag)
+	f.requirePaidAmount(10_00)
+}
+
+func TestResolutionsAreSignedOffline(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	f.openPayment("order", "--amount 10 --hold 10m")
+	f.openPayment("loan", "--queue 10m --amount "+unfundedAmount)
+	submit := func(expectedCode int, commandLine, expectedText string) {
+		t.Helper()
+		signed := f.runCommand(app.ExitSuccess, commandLine+" --sign-only --block-time "+app.FormatTime(f.network.Now()))
+		f.requireOutput(expectedCode, "submit "+f.writeFile([]byte(signed)), expectedText)
+	}
+	submit(app.ExitSuccess, "reject member-0 order --reason AC04"+f.payeeFlag, `reject AC04 by member-1 of the payment "order"`)
+	submit(app.ExitFailure, "accept member-0 order"+f.payeeFlag, "unknown_payment")
+	submit(app.ExitSuccess, "cancel loan"+f.payerFlag, "cancel by member-0")
+	f.requireStatus("order", types.StatusRejected, app.ExitFailure)
+	f.requireStatus("loan", types.StatusCanceled, app.ExitFailure)
 }
 
 func TestStatusReportOfOpenPayments(t *testing.T) {
@@ -268,7 +314,10 @@ func TestRowWithTheSecondaryIDOfAnEndedHoldIsAConflict(t *testing.T) {
 	hold := apitest.NewTransfer("primary", 900_00, "secondary")
 	hold.Kind, hold.Deadline = types.ItemHold, types.NewDeadline(f.network.Now().Add(time.Hour))
 	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, hold))
-	f.runCommand(app.ExitSuccess, "accept member-0 secondary"+f.payeeFlag)
+	f.runBeforeRequest(isWaitForFinalOutcomes, func(other *reportingFixture) {
+		other.runCommand(app.ExitSuccess, "accept member-0 secondary"+f.payeeFlag)
+	})
+	f.requireOutput(app.ExitSuccess, "receipt member-0 secondary --wait --timeout 30s", "settled at height")
 	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRow("secondary", ""))+f.payFlags, "id_conflict")
 	f.requireOutput(app.ExitFailure, "transfer --id secondary --to member-1 --amount 900"+f.payerFlag, "id_conflict")
 }

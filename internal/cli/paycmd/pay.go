@@ -72,8 +72,8 @@ func payFile(ctx context.Context, a *app.App, flags *payFlags) error {
 	}
 	return a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
 		r, err := preparePayments(ctx, a, c, flags, key)
-		if err == nil && len(r.RemainingIndexes) > 0 {
-			err = flags.terms.applyTerms(ctx, c, r.Transfers)
+		if err == nil && flags.terms.kind != 0 && len(r.RemainingIndexes) > 0 {
+			err = r.planOpenPayments(ctx, flags)
 		}
 		if err != nil {
 			return fmt.Errorf("this run sent nothing: %w", err)
@@ -81,7 +81,7 @@ func payFile(ctx context.Context, a *app.App, flags *payFlags) error {
 		if flags.isDryRun {
 			return r.reportPlan(ctx)
 		}
-		return r.reportResults(r.settleRemaining(ctx, flags))
+		return r.reportResults(r.settleRemaining(ctx, flags.waits))
 	})
 }
 

@@ -8,14 +8,17 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/submit"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
 // paymentPlan is the JSON output of "marrow pay --dry-run".
 type paymentPlan struct {
-	RowCount      int                   `json:"row_count"`
-	RepeatedCount int                   `json:"repeated_count"`
+	RowCount      int `json:"row_count"`
+	RepeatedCount int `json:"repeated_count"`
+	// WithheldCount counts the rows beyond the member's limit of open payments.
+	WithheldCount int                   `json:"withheld_count,omitzero"`
 	Amount        string                `json:"amount"`
 	Shortfalls    []shortfall           `json:"insufficient_funds,omitempty"`
 	Transfers     []submit.TransferView `json:"transfers"`
@@ -52,7 +55,9 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 		Transfers: submit.BuildTransferViews(remaining, r.Genesis.Decimals),
 	}
 	for index, result := range r.Results {
-		if result.Cause != nil {
+		if result.Reason == run.ReasonOpenLimit {
+			plan.WithheldCount++
+		} else if result.Cause != nil {
 			plan.Refusals = append(plan.Refusals,
 				refusalView{r.Transfers[index].ID, result.Reason, result.Cause.Error()})
 		}
@@ -66,6 +71,9 @@ func (r *paymentRun) reportPlan(ctx context.Context) error {
 		r.app.PrintLine("All %d rows are valid. Without --dry-run, the %d above would be sent, in total %s.",
 			plan.RowCount, len(r.RemainingIndexes), plan.Amount)
 	})}
+	if plan.WithheldCount > 0 {
+		failures = append(failures, fmt.Errorf("%d rows would not be sent, because they exceed the limit of open payments", plan.WithheldCount))
+	}
 	if len(plan.Refusals) > 0 {
 		failures = append(failures, fmt.Errorf("%d payments would be refused:\n%s", len(plan.Refusals), r.ListCauses()))
 	}

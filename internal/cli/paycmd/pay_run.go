@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -27,6 +28,8 @@ type paymentRun struct {
 	results    app.OutputFile
 	// inputComment ends a status report, and identifies the answered file.
 	inputComment string
+	// openPlan is nil for plain transfers.
+	openPlan *run.OpenPlan
 }
 
 // checkRows finds the rows that refuse the whole file: one with an unknown account, and any refused row of a table.
@@ -68,24 +71,42 @@ func (r *paymentRun) hasThresholdPayee(members []client.Member) bool {
 	})
 }
 
-// settleRemaining sends the remaining rows, and with --wait then waits for all open ones.
-func (r *paymentRun) settleRemaining(ctx context.Context, flags *payFlags) error {
-	if err := r.sendRemaining(ctx, flags); err != nil || !flags.waits {
+// planOpenPayments applies --hold or --queue. It fails if the last rows would arrive after their deadline.
+func (r *paymentRun) planOpenPayments(ctx context.Context, flags *payFlags) (err error) {
+	if err := flags.terms.applyTerms(ctx, r.connection, r.Transfers); err != nil {
+		return err
+	}
+	if r.openPlan, err = r.PlanOpenPayments(ctx, flags.terms.kind == types.ItemQueued && !flags.isUnordered); err != nil {
+		return app.WithExitCode(app.ExitUnknownOutcome, err)
+	}
+	minDuration := time.Duration(r.openPlan.MinSlotCount) * r.Genesis.SlotDuration()
+	if minDuration >= flags.terms.duration {
+		return app.NewUsageError("queueing the rows in their order takes over %v, but --queue is %v: "+
+			"pass a longer duration, or --unordered", minDuration, flags.terms.duration)
+	} else if r.openPlan.MinSlotCount > 1 {
+		r.app.PrintNote("Queueing the rows in their order takes over %v; --unordered sends them at once.", minDuration)
+	}
+	return nil
+}
+
+// settleRemaining sends the remaining rows, and with waits then waits for all open ones.
+func (r *paymentRun) settleRemaining(ctx context.Context, waits bool) error {
+	if err := r.sendRemaining(ctx); err != nil || !waits {
 		return err
 	}
 	receipts, recordFinal := r.ListOpenReceipts()
 	return submit.ReadLaterOutcomes(ctx, r.app, r.connection, receipts, true, recordFinal)
 }
 
-func (r *paymentRun) sendRemaining(ctx context.Context, flags *payFlags) error {
-	rowCount, remainingCount := len(r.Transfers), len(r.RemainingIndexes)
+func (r *paymentRun) sendRemaining(ctx context.Context) error {
+	rowCount, remainingCount, repeatedCount := len(r.Transfers), len(r.RemainingIndexes), r.SummarizeResults().RepeatedCount
 	r.app.PrintNote("%d rows are valid, and %d of them had outcomes before. Sending %d, in total %s.",
-		rowCount, r.SummarizeResults().RepeatedCount, remainingCount, r.formatSum(table.SumAmounts(r.ListRemaining())))
+		rowCount, repeatedCount, remainingCount, r.formatSum(table.SumAmounts(r.ListRemaining())))
 	progress := rate.Sometimes{Interval: app.PayProgressInterval}
 	onProgress := func(finishedCount int) {
 		r.connection.ResetTimeout()
 		printProgress := func() {
-			r.app.PrintNote("%d of %d rows have outcomes", rowCount-remainingCount+finishedCount, rowCount)
+			r.app.PrintNote("%d of %d rows have outcomes", repeatedCount+finishedCount, rowCount)
 		}
 		if finishedCount == remainingCount {
 			printProgress()
@@ -93,10 +114,10 @@ func (r *paymentRun) sendRemaining(ctx context.Context, flags *payFlags) error {
 			progress.Do(printProgress)
 		}
 	}
-	if flags.terms.kind == 0 {
+	if r.openPlan == nil {
 		return r.SendRemaining(ctx, r.key, onProgress)
 	}
-	return r.SendOpenPayments(ctx, r.key, flags.terms.kind == types.ItemQueued && !flags.isUnordered, onProgress)
+	return r.SendOpenPayments(ctx, r.key, r.openPlan, onProgress)
 }
 
 func (r *paymentRun) formatSum(sum *table.Sum) string { return sum.FormatAmount(r.Genesis.Decimals) }

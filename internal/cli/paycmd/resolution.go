@@ -18,8 +18,8 @@ import (
 // resolution is one run of "marrow accept", "marrow reject" or "marrow cancel".
 type resolution struct {
 	client.ResolutionRequest
-	app                  *app.App
-	keyPath, receiptPath string
+	app        *app.App
+	submission submit.Submission
 	// paymentKind is the kind of the payments that the command ends, and outcome their later outcome.
 	paymentKind types.ItemKind
 	outcome     types.Outcome
@@ -45,31 +45,46 @@ func NewCancelCommand(a *app.App) *cobra.Command {
 
 func (r *resolution) newCommand(kind types.ItemKind, usage, summary string) *cobra.Command {
 	r.Kind = kind
+	r.submission = submit.Submission{Build: r.buildOffline, RunOnline: r.runOnline}
+	var signOrSubmit func(context.Context) error
 	command := r.app.NewCommand(usage, summary, func(ctx context.Context, arguments []string) error {
 		r.PaymentID = arguments[len(arguments)-1]
-		err := errors.Join(types.ValidateID(r.PaymentID), submit.NewReceiptFile(r.receiptPath).CheckWritable())
+		err := types.ValidateID(r.PaymentID)
 		if len(arguments) > 1 {
 			r.Payer, err = arguments[0], errors.Join(types.ValidateMemberName(arguments[0]), err)
 		}
 		if err != nil {
 			return app.WithExitCode(app.ExitUsage, err)
 		}
-		key, err := submit.ReadSigningKey(r.keyPath)
-		if err != nil {
-			return err
-		}
-		return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
-			return r.resolvePayment(ctx, c, key)
-		})
+		return signOrSubmit(ctx)
 	})
-	submit.AddKeyFlag(command, &r.keyPath)
-	submit.AddReceiptFlag(command, &r.receiptPath)
+	submit.AddKeyFlag(command, &r.submission.KeyPath)
+	signOrSubmit = submit.AddSignOnlyFlags(r.app, command, &r.submission, "member")
 	return command
+}
+
+// buildOffline uses the random id, since it cannot look up which derived IDs are used. The ledger ends a payment only once.
+func (r *resolution) buildOffline(_ *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
+	r.Member, r.Payer = member.Name, cmp.Or(r.Payer, member.Name)
+	item, err := r.BuildItem(1)
+	item.ID = id
+	return &types.Transaction{Transfers: []types.Transfer{item}}, app.WithExitCode(app.ExitUsage, err)
+}
+
+func (r *resolution) runOnline(ctx context.Context) error {
+	if err := submit.NewReceiptFile(r.submission.ReceiptPath).CheckWritable(); err != nil {
+		return err
+	}
+	key, err := submit.ReadSigningKey(r.submission.KeyPath)
+	if err != nil {
+		return err
+	}
+	return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayment(ctx, c, key) })
 }
 
 // resolvePayment reports the payment's receipt, and succeeds if that has r.outcome.
 func (r *resolution) resolvePayment(ctx context.Context, c *app.Connection, key types.Signer) error {
-	defer c.StartPrefetch(ctx, r.receiptPath != "")()
+	defer c.StartPrefetch(ctx, r.submission.ReceiptPath != "")()
 	var payment *types.Receipt
 	err := submit.ConfirmRefusal(ctx, r.app, c, func() (err error) {
 		payment, err = r.findPayment(ctx, c, key)
@@ -93,7 +108,7 @@ func (r *resolution) resolvePayment(ctx context.Context, c *app.Connection, key 
 		verdict = fmt.Errorf("the %v has no effect, because the payment is %s", r.Kind, payment.Status)
 	}
 	submit.RecordReceipt(r.app, result, payment)
-	return submit.ReportVerdict(ctx, r.app, c, payment, r.receiptPath, result, verdict)
+	return submit.ReportVerdict(ctx, r.app, c, payment, r.submission.ReceiptPath, result, verdict)
 }
 
 func (r *resolution) hasOutcome(payment *types.Receipt) bool {

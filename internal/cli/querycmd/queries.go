@@ -146,6 +146,9 @@ func printBlock(a *app.App, block *blockResult) {
 	if counts := block.Counts; counts != nil {
 		rows = append(rows, app.Row{"Transactions:", counts.TransactionCount}, app.Row{"Settled:", counts.SettledCount},
 			app.Row{"Rejected:", counts.RejectedCount}, app.Row{"Entries:", counts.EntryCount}, app.Row{"Penalties:", counts.PenaltyCount})
+		if counts.OpenedCount+counts.ClosedCount > 0 {
+			rows = append(rows, app.Row{"Payments opened:", counts.OpenedCount}, app.Row{"Payments closed:", counts.ClosedCount})
+		}
 	}
 	finality := "not verified (pass --genesis)"
 	if block.IsVerified {

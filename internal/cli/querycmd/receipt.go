@@ -46,6 +46,9 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 			if c.Dispute.Load() != nil {
 				return printDisputedLookup(a, lookup)
 			}
+			if lookup.SecondaryReceipt != nil {
+				a.PrintLine("%q is a secondary ID of the payment %q", lookup.ID, lookup.Receipt.ID)
+			}
 			if lookup.Receipt != nil {
 				return reportLatestReceipt(ctx, a, c, lookup.Receipt, receiptPath, waits)
 			}

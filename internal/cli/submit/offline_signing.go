@@ -90,6 +90,9 @@ func AddSignOnlyFlags(a *app.App, command *cobra.Command, s *Submission, memberF
 		if slices.ContainsFunc([]string{memberFlag, "expires-in", "block-time", "protocol-version"}, command.Flags().Changed) {
 			return app.NewUsageError("--%s, --expires-in, --block-time and --protocol-version need --sign-only", memberFlag)
 		}
+		if s.RunOnline != nil {
+			return s.RunOnline(ctx)
+		}
 		return RunSubmission(ctx, a, s)
 	}
 }

@@ -25,6 +25,8 @@ type Submission struct {
 	ReadState func(ctx context.Context, c *app.Connection, member string) error
 	// ApplyTerms, unless nil, completes the transfers just before they are signed for a node.
 	ApplyTerms func(ctx context.Context, c *app.Connection, transfers []types.Transfer) error
+	// RunOnline, unless nil, replaces RunSubmission in a command with --sign-only.
+	RunOnline func(context.Context) error
 	// Waits is set by --wait.
 	Waits bool
 	// MatchesEarlierEncoding, unless nil, reports whether an earlier release signs stored for the same command.

@@ -111,7 +111,7 @@ func (p *Payment) mayBeSamePayment(transfer *types.Transfer, receipt *types.Rece
 		return false
 	}
 	if p.IsRow() {
-		return receipt.Status == types.StatusSettled && receipt.To == transfer.To
+		return (receipt.Status == types.StatusSettled || receipt.Status.IsOpen()) && receipt.To == transfer.To
 	}
 	// Customers reuse an EndToEndId, and an InstrId is unique only within its message.
 	isReusable := receipt.ID != p.References.TransactionID &&

@@ -13,41 +13,66 @@ import (
 // ReasonOpenLimit marks a payment that is not sent yet, because its member has too many open ones.
 const ReasonOpenLimit = "open_payment_limit"
 
-// SendOpenPayments is SendRemaining for transfers that are all holds or all queued payments. It withholds those that
-// would exceed the member's limit, because a rejection would use up their IDs. With isOrdered, the payments
-// that have to wait enter each account's queue in the order of the file.
-func (r *Run) SendOpenPayments(ctx context.Context, key crypto.Signer, isOrdered bool, onProgress func(finishedCount int)) error {
-	funded, waiting, err := r.splitFunded(ctx)
+// OpenPlan divides the transfers at RemainingIndexes, which are all holds or all queued payments.
+type OpenPlan struct {
+	// funded settle at once, and waiting can stay open.
+	funded, waiting []int
+	isOrdered       bool
+	// MinSlotCount is the number of slots that the order costs at least, or 0.
+	MinSlotCount int
+}
+
+// PlanOpenPayments sends nothing. With isOrdered, the payments that have to wait will enter each account's queue in the
+// order of the file. Those beyond the member's limit leave RemainingIndexes with ReasonOpenLimit, because
+// a rejection would use up their IDs.
+func (r *Run) PlanOpenPayments(ctx context.Context, isOrdered bool) (*OpenPlan, error) {
+	funded, unfunded, err := r.splitFunded(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.sendTransfers(ctx, key, funded, r.Client.Pay, onProgress); err != nil {
+	capacity := types.MaxProtocolVersion().Rules().MaxMemberOpenPayments - len(r.listOpenIndexes())
+	waitingCount := min(len(unfunded), max(capacity, 0))
+	plan := &OpenPlan{funded: funded, waiting: unfunded[:waitingCount], isOrdered: isOrdered}
+	r.markWithheld(unfunded[waitingCount:])
+	r.RemainingIndexes = r.selectUndecided(r.RemainingIndexes)
+	countByAccount := map[types.Account]int{}
+	for position := 0; isOrdered && position < len(plan.waiting); position++ {
+		from := r.Transfers[plan.waiting[position]].From
+		plan.MinSlotCount = max(plan.MinSlotCount, countByAccount[from]/types.MaxTransfersPerTransaction)
+		countByAccount[from]++
+	}
+	return plan, nil
+}
+
+func (r *Run) markWithheld(indexes []int) {
+	for _, index := range r.selectUndecided(indexes) {
+		r.Results[index].Reason = ReasonOpenLimit
+	}
+}
+
+// SendOpenPayments is SendRemaining for plan.
+func (r *Run) SendOpenPayments(ctx context.Context, key crypto.Signer, plan *OpenPlan, onProgress func(finishedCount int)) error {
+	if err := r.sendTransfers(ctx, key, plan.funded, r.Client.Pay, onProgress); err != nil {
 		return err
 	}
 	pay := r.Client.Pay
-	if isOrdered {
+	if plan.isOrdered {
 		pay = r.Client.PayInOrder
 	}
-	capacity := max(types.MaxProtocolVersion().Rules().MaxMemberOpenPayments-len(r.listOpenIndexes()), 0)
-	sent := waiting[:min(len(waiting), capacity)]
-	if err := r.sendTransfers(ctx, key, sent, pay, func(finishedCount int) { onProgress(len(funded) + finishedCount) }); err != nil {
+	if err := r.sendTransfers(ctx, key, plan.waiting, pay, func(count int) { onProgress(len(plan.funded) + count) }); err != nil {
 		return err
 	}
-	isLimited := len(sent) < len(waiting) ||
-		slices.ContainsFunc(sent, func(index int) bool { return r.Results[index].Reason == types.OutcomeLimitExceeded.String() })
-	for _, index := range waiting {
-		if isLimited && !r.Results[index].isDecided() {
-			r.Results[index].Reason = ReasonOpenLimit
-		}
+	if slices.ContainsFunc(plan.waiting, func(index int) bool { return r.Results[index].Reason == types.OutcomeLimitExceeded.String() }) {
+		r.markWithheld(plan.waiting)
 	}
 	// A submission returns the first outcome, and gridlock resolution can end a payment in that very block.
-	return r.checkIDs(ctx, slices.DeleteFunc(slices.Concat(funded, sent), func(index int) bool {
+	return r.checkIDs(ctx, slices.DeleteFunc(slices.Clone(r.RemainingIndexes), func(index int) bool {
 		return r.Results[index].Status != types.StatusQueued
 	}))
 }
 
 // splitFunded separates the leading queued payments of each account that will settle at once, in any order.
-// It finds none among the transfers of a single transaction, whose order is kept anyway.
+// It finds none among the transfers of a single transaction, whose order is kept anyway, or behind an existing queue.
 func (r *Run) splitFunded(ctx context.Context) (funded, waiting []int, _ error) {
 	if len(r.RemainingIndexes) <= types.MaxTransfersPerTransaction || r.Transfers[r.RemainingIndexes[0]].Kind != types.ItemQueued {
 		return nil, r.RemainingIndexes, nil

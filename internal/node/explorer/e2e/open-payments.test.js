@@ -5,7 +5,7 @@ import { checkLayout, followLink, openPage, readColumn, readField, submitField, 
 
 const baseURL = process.env.MARROW_OPEN_PAYMENTS_NODE;
 
-const clickLink = (page, name) => page.getByRole('link', { name, exact: true }).click();
+const clickLink = (page, name) => page.getByRole('main').getByRole('link', { name, exact: true }).click();
 
 test('an account shows its reserved amount, and links to its holds', async (context) => {
   const page = await openPage(context, 'account?account=member-0/0', { baseURL });

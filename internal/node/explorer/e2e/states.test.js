@@ -11,6 +11,7 @@ const TIME_PATTERN = /\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC/;
 const ROUTES = [
   'overview', 'blocks', 'block?height=1', 'validators', 'validator?index=1', 'members', 'member?name=member1',
   'account?account=member1/0', 'account?account=member1/*&from=2020-01-01&to=2999-01-01',
+  'holds?account=member1/*', 'queue?account=member1/0',
   'transfer?member=member0&id=forked', 'penalties', 'penalty?index=1', 'proposals', 'proposal?number=1', 'fork',
   'search?query=!',
 ];
