@@ -3,10 +3,12 @@
 package history
 
 import (
+	cryptorand "crypto/rand"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 func getWrittenBytes() uint64 { return testnet.Must(testnet.Must(procfs.Self()).IO()).WChar }
@@ -25,6 +28,21 @@ func sumFileBytes(directory string) (sizeBytes int64) {
 		}
 	}
 	return sizeBytes
+}
+
+// measureAttestation returns the CPU nanoseconds per ID of a keeper's searches for bundles of new IDs.
+func measureAttestation(b *testing.B, x *Index) float64 {
+	const idsPerBundle, bundleCount = 500, 1000
+	ids := make([]types.IDDigest, idsPerBundle*bundleCount)
+	for index := range ids {
+		cryptorand.Read(ids[index][:])
+	}
+	startTime := getProcessCPUTime(b)
+	for bundle := range slices.Chunk(ids, idsPerBundle) {
+		_, _, err := x.FindKeptIDs("", bundle)
+		requireNoError(b, err)
+	}
+	return float64(getProcessCPUTime(b)-startTime) / float64(len(ids))
 }
 
 // BenchmarkAging indexes b.N transfers, and reports the costs in each quarter of them. The ordinary
@@ -54,6 +72,7 @@ func BenchmarkAging(b *testing.B) {
 				report(float64(getWrittenBytes()-startBytes)/transferCount, "written-B/transfer")
 				report(float64(sumFileBytes(directory))/1e6, "disk-MB")
 				report(getResidentMegabytes(), "memory-MB")
+				report(measureAttestation(b, x), "attest-ns/ID")
 			}
 		})
 	}

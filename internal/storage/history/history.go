@@ -122,6 +122,8 @@ type limits struct {
 	segmentItemBlocks int
 	// residentIDs is the least bound of a family's IDs with filters in memory, and shardIDs that of a shard.
 	residentIDs, shardIDs uint64
+	// filteredShardIDs bounds the IDs of familyIDs in shards with filters in memory. The own member's family has a quarter.
+	filteredShardIDs uint64
 	// The policies merge the segments, and the ID runs of levelResident and levelTiered.
 	segmentPolicy, residentPolicy, tieredPolicy mergePolicy
 	// archiveFanIn is the number of archived segments that are merged into one.
@@ -133,7 +135,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	segmentItems: 1 << 19, segmentBlocks: 4096, segmentItemBlocks: 1 << 23,
-	residentIDs: 6 << 20, shardIDs: 64 << 20,
+	residentIDs: 6 << 20, shardIDs: 64 << 20, filteredShardIDs: 256 << 20,
 	residentPolicy: mergePolicy{minRunLimit: 14, basePages: 1},
 	segmentPolicy:  mergePolicy{minRunLimit: 40, basePages: 16 << 21, runsPerDoubling: 3},
 	tieredPolicy:   mergePolicy{minRunLimit: 4, basePages: 4 << 21, runsPerDoubling: 1.5},
@@ -144,7 +146,7 @@ var defaultLimits = limits{
 // smallLimits make a few dozen blocks pass through every stage of the index.
 var smallLimits = limits{
 	segmentItems: 300, segmentBlocks: 4, segmentItemBlocks: 1 << 20,
-	residentIDs: 500, shardIDs: 700,
+	residentIDs: 500, shardIDs: 700, filteredShardIDs: 2000,
 	residentPolicy: mergePolicy{minRunLimit: 2, basePages: 1},
 	segmentPolicy:  mergePolicy{minRunLimit: 4, basePages: 1},
 	tieredPolicy:   mergePolicy{minRunLimit: 2, basePages: 1},

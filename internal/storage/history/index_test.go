@@ -52,7 +52,7 @@ func TestReopenReadsOnlyUnflushedBlocks(t *testing.T) {
 	}
 	idRuns, segments := x.manifest.runs[familyIDs], x.manifest.runs[familySegments]
 	residentCount := len(filterRuns(idRuns, func(r *run) bool { return !r.isShard() }))
-	if residentCount > 2 || len(segments) > 4 || len(idRuns[0].filter) > 0 {
+	if residentCount > 2 || len(segments) > 4 || !idRuns[0].isShard() {
 		t.Fatalf("%d resident ID runs and %d segments remain, expected at most 2 and 4, and the oldest IDs in a shard",
 			residentCount, len(segments))
 	}

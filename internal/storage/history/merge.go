@@ -67,6 +67,10 @@ func (p *mergePlan) consumeKeys(r *run) (isEmpty bool) {
 func (x *merger) mergeRuns(kind family, plan *mergePlan, yield func() error) error {
 	inputs := plan.inputs
 	merged, err := x.writeMerged(kind, plan, yield)
+	if err == nil && merged.isShard() && x.hasFilterCapacity(kind, plan, merged) {
+		// Without a filter the shard is only slower, and a later read reports any damage.
+		merged.filter, _ = merged.file.BuildResidentFilter(&merged.hashedIDs, table.CompactBitsPerKey, yield)
+	}
 	isListed := false
 	x.editManifest(func() {
 		isListed = err == nil
@@ -83,6 +87,21 @@ func (x *merger) mergeRuns(kind family, plan *mergePlan, yield func() error) err
 		x.removeUnlisted(merged)
 	}
 	return x.checkDamage(err, inputs...)
+}
+
+// hasFilterCapacity reports whether the shard merged, which plan has written, may have a filter in memory. Upper runs come
+// first, because they save as many reads for less memory. A restart builds no such filter. See journal/attestation-cost.md.
+func (x *merger) hasFilterCapacity(kind family, plan *mergePlan, merged *run) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	maxIDCount := x.options.limits.filteredShardIDs
+	if kind == familyMemberIDs {
+		maxIDCount /= 4
+	}
+	preferred := filterRuns(x.manifest.runs[kind], func(r *run) bool {
+		return r.isShard() && !slices.Contains(plan.inputs, r) && (r.filter != nil || r.level < merged.level)
+	})
+	return countIDs(preferred)+merged.hashedIDs.RecordCount <= maxIDCount
 }
 
 // writeMerged returns a new run of the family kind with the content of the plan's inputs.

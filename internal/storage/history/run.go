@@ -57,8 +57,8 @@ type run struct {
 
 	// file is nil for an archived run.
 	file *table.File
-	// filter is set for levelResident. Each other ID run with a key's prefix costs a lookup one read.
-	filter table.ResidentFilter
+	// filter is set for levelResident, and for some shards. Each other ID run with a key's prefix costs a lookup one read.
+	filter *table.ResidentFilter
 	// catalog.mutex guards the flags. isSuspect means that a read of the blob met damage.
 	isMerging, isSuspect bool
 	// mediaError is the last media error of a run that the node cannot rebuild. catalog.mutex guards it.
@@ -131,7 +131,8 @@ func (x *runFiles) openRun(r *run) error {
 		return err
 	}
 	if r.hashedIDs.RecordCount > 0 && r.level == levelResident {
-		if r.filter, err = file.BuildResidentFilter(&r.hashedIDs); err != nil {
+		r.filter, err = file.BuildResidentFilter(&r.hashedIDs, table.PreciseBitsPerKey, func() error { return nil })
+		if err != nil {
 			file.Release()
 			return err
 		}

@@ -9,22 +9,34 @@ import (
 const (
 	// keysPerPrefetch lookups overlap their cache misses.
 	keysPerPrefetch = 64
-	// residentBitsPerKey gives about one false positive in 10,000.
-	residentBitsPerKey = 24
-	wordsPerBlock      = 8
+	// PreciseBitsPerKey gives about one false positive in 10,000, and CompactBitsPerKey one in 200.
+	PreciseBitsPerKey, CompactBitsPerKey = 24, 12
+	wordsPerBlock                        = 8
+	// recordsPerYield take a few milliseconds.
+	recordsPerYield = 1 << 18
 	// spreadFactor is odd, so a product with it has a different value for each key.
 	spreadFactor = 0x9e3779b97f4a7c15
 )
 
-// ResidentFilter is a Bloom filter in memory for uniformly distributed keys. A key has one bit
+// ResidentFilter is a Bloom filter in memory for the uniformly distributed keys of a prefix. A key has one bit
 // in each word of one cache line.
-type ResidentFilter [][wordsPerBlock]uint64
+type ResidentFilter struct {
+	prefix Prefix
+	blocks [][wordsPerBlock]uint64
+}
 
-// BuildResidentFilter reads all records of hashed.
-func (r Reader) BuildResidentFilter(hashed *Hashed) (_ ResidentFilter, err error) {
-	filter := make(ResidentFilter, hashed.RecordCount*residentBitsPerKey/(64*wordsPerBlock)+1)
+func newResidentFilter(prefix Prefix, keyCount, bitsPerKey uint64) *ResidentFilter {
+	return &ResidentFilter{prefix, make([][wordsPerBlock]uint64, keyCount*bitsPerKey/(64*wordsPerBlock)+1)}
+}
+
+// BuildResidentFilter reads all records of hashed. It calls yield between its steps.
+func (r Reader) BuildResidentFilter(
+	hashed *Hashed, bitsPerKey uint64, yield func() error,
+) (_ *ResidentFilter, err error) {
+	filter := newResidentFilter(hashed.Prefix, hashed.RecordCount, bitsPerKey)
 	input := r.NewHashedInput(hashed, hashed.Prefix.FirstKey)
 	var records []Record
+	var readCount int
 	for step := range splitPrefix(hashed.Prefix, hashed.RecordCount) {
 		if records, err = input.AppendThrough(records[:0], step.Keys().Last); err != nil {
 			return nil, err
@@ -35,17 +47,22 @@ func (r Reader) BuildResidentFilter(hashed *Hashed) (_ ResidentFilter, err error
 				block[index], selectors = block[index]|1<<(selectors&63), selectors>>6
 			}
 		}
+		if readCount += len(records); readCount >= recordsPerYield {
+			if readCount, err = 0, yield(); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return filter, nil
 }
 
 // locateBlock returns the block of key, and six bits per word that select the key's bit.
-func (f ResidentFilter) locateBlock(key uint64) (block *[wordsPerBlock]uint64, selectors uint64) {
-	return &f[Prefix{}.scaleKey(key, uint64(len(f)))], key * spreadFactor >> (64 - 6*wordsPerBlock)
+func (f *ResidentFilter) locateBlock(key uint64) (block *[wordsPerBlock]uint64, selectors uint64) {
+	return &f.blocks[f.prefix.scaleKey(key, uint64(len(f.blocks)))], key * spreadFactor >> (64 - 6*wordsPerBlock)
 }
 
 // AppendCandidates appends those of records for whose keys MayContain is true.
-func (f ResidentFilter) AppendCandidates(candidates, records []Record) []Record {
+func (f *ResidentFilter) AppendCandidates(candidates, records []Record) []Record {
 	addresses := make(cacheline.Addresses, 0, keysPerPrefetch)
 	for group := range slices.Chunk(records, keysPerPrefetch) {
 		for _, record := range group {
@@ -63,7 +80,7 @@ func (f ResidentFilter) AppendCandidates(candidates, records []Record) []Record 
 }
 
 // MayContain returns false only if no record has key.
-func (f ResidentFilter) MayContain(key uint64) bool {
+func (f *ResidentFilter) MayContain(key uint64) bool {
 	block, selectors := f.locateBlock(key)
 	// The first half excludes over 99% of the absent keys, so its branch is predictable.
 	return hasSelectedBits((*[4]uint64)(block[:]), selectors) && hasSelectedBits((*[4]uint64)(block[4:]), selectors>>24)

@@ -9,10 +9,10 @@ import (
 func BenchmarkAbsentKeys(b *testing.B) {
 	const keyCount, recordCount, tableCount = 500, 1 << 19, 12
 	random, keys, records := rand.New(rand.NewPCG(1, 2)), make([]uint64, keyCount), make([]Record, recordCount)
-	memories, filters := make([]Memory, tableCount), make([]ResidentFilter, tableCount)
+	memories, filters := make([]Memory, tableCount), make([]*ResidentFilter, tableCount)
 	for index := range tableCount {
-		filters[index] = make(ResidentFilter, recordCount*residentBitsPerKey/(64*wordsPerBlock))
-		clear(filters[index])
+		filters[index] = newResidentFilter(Prefix{}, recordCount, PreciseBitsPerKey)
+		clear(filters[index].blocks)
 		for position := range records {
 			records[position].Key = random.Uint64()
 		}

@@ -73,7 +73,7 @@ func checkHashed(t *testing.T, reader Reader, hashed *Hashed, records []Record) 
 		keys = append(keys, record.Key)
 	}
 	keys = slices.Compact(keys)
-	resident := testnet.Must(reader.BuildResidentFilter(hashed))
+	resident := testnet.Must(reader.BuildResidentFilter(hashed, PreciseBitsPerKey, func() error { return nil }))
 	for _, usesFilter := range []bool{false, true} {
 		var found []Record
 		for _, key := range keys {
@@ -147,7 +147,7 @@ func TestFiltersExcludeMostKeys(t *testing.T) {
 	merge := newMerge(records[:20_000])
 	merge.HasFilter = true
 	reader, hashed := writeHashed(t, merge)
-	resident, cursor := testnet.Must(reader.BuildResidentFilter(&hashed)), Cursor{reader: reader}
+	resident, cursor := testnet.Must(reader.BuildResidentFilter(&hashed, PreciseBitsPerKey, func() error { return nil })), Cursor{reader: reader}
 	storedCount, residentCount := 0, 0
 	for _, record := range records[20_000:] {
 		if testnet.Must(cursor.mayContain(&hashed, record.Key)) {
