@@ -20,7 +20,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"marlowe.example/marrow/internal/base/retrybudget"
+	"marlowe.example/marrow/internal/base/throttle"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -93,8 +93,9 @@ type Client struct {
 	// preferredIndex is the index of the endpoint that calls try first.
 	preferredIndex    atomic.Int32
 	failbackCheckedAt atomic.Pointer[time.Time]
-	// Reads succeed while submissions are refused, so each has its own retry budget.
-	submitBudget, readBudget *retrybudget.Budget
+	// Reads succeed while submissions are refused, so they have their own throttle.
+	readThrottle    *throttle.Throttle
+	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]
 	// verifiedHeight is the highest height with a verified finality proof. No
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64
@@ -128,7 +129,8 @@ func New(config Config) (*Client, error) {
 		config.Transport = NewTransport(config.RootCAs)
 	}
 	c := &Client{config: config}
-	c.submitBudget, c.readBudget = newRetryBudget(config.Genesis), newRetryBudget(config.Genesis)
+	c.readThrottle = newThrottle(config.Genesis)
+	c.submitThrottles, _ = lru.New[throttleKey, *throttle.Throttle](maxSubmitThrottles) // Only a size below 1 fails.
 	for _, text := range config.URLs {
 		baseURL, err := parseBaseURL(text, config.Token != "")
 		if err != nil {

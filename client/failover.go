@@ -5,13 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/base/backoff"
-	"marlowe.example/marrow/internal/base/retrybudget"
+	"marlowe.example/marrow/internal/base/throttle"
 	"marlowe.example/marrow/types"
 )
 
@@ -28,11 +29,6 @@ const (
 	maxAttemptsPerBackoff = 3
 	// failbackInterval separates the checks of the first node while another one is preferred.
 	failbackInterval = 5 * time.Second
-
-	// retryBurst covers the concurrent requests of one payment file.
-	retryBurst              = 256
-	minRetriesPerSecond     = 10
-	failedRetriesPerSuccess = 0.5
 )
 
 // endpoint is one node.
@@ -59,9 +55,14 @@ func hasHappenedWithin(event *atomic.Pointer[time.Time], duration time.Duration)
 // attempt is one try of a call on one node.
 type attempt struct {
 	*endpoint
+	startedAt                    time.Time
 	requiresReady, isFirstOnNode bool
 	// followsOverload is set if an earlier attempt of the call was refused as overloaded.
 	followsOverload bool
+	// followsAdmission is set if the previous attempt ended with ErrPending.
+	followsAdmission bool
+	// completedRatio is the share of a submission's transactions that the attempt has finished.
+	completedRatio float64
 	// isProbe exempts the request from being probed itself.
 	isProbe bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
@@ -85,43 +86,37 @@ func WithSingleInheritedAnswer(ctx context.Context) context.Context {
 // permanentError ends a call without a retry.
 type permanentError struct{ error }
 
-// newRetryBudget returns the budget for the retries after the problem overloaded. Other
-// retries are exempt, so that the client returns from an outage at once.
-func newRetryBudget(genesis *types.Genesis) *retrybudget.Budget {
-	config := retrybudget.Config{Burst: retryBurst, FloorPerSecond: minRetriesPerSecond, RecoveryPeriod: minWait}
-	if genesis != nil {
-		config.RecoveryPeriod = max(2*genesis.SlotDuration(), minWait)
-	}
-	return retrybudget.New(config)
-}
-
-// retry is retryWithBudget for a call that is not a submission.
+// retry is retryWithThrottle for a call that is not a submission.
 func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
-	return c.retryWithBudget(ctx, c.readBudget, 1, try)
+	return c.retryWithThrottle(ctx, c.readThrottle, 1, try)
 }
 
-// retryWithBudget calls try on one node after another until it succeeds, fails
+// retryWithThrottle calls try on one node after another until it succeeds, fails
 // permanently or ctx ends. The first pass over several nodes skips those that
-// are not ready. cost is what one attempt counts in budget.
-func (c *Client) retryWithBudget(
-	ctx context.Context, budget *retrybudget.Budget, cost float64, try func(*attempt) error,
+// are not ready. cost is what a retry after the problem overloaded counts in retries.
+func (c *Client) retryWithThrottle(
+	ctx context.Context, retries *throttle.Throttle, cost float64, try func(*attempt) error,
 ) error {
 	nodeCount, index := len(c.endpoints), c.selectFirstNode()
-	startedAt, credit := time.Now(), failedRetriesPerSuccess
+	startedAt := time.Now()
 	var lastErr error
 	var retryDelay time.Duration
 	var verifiedProofs map[string]*types.FinalityProof
 	reportsInheritedByNode := map[int]bool{}
 	var inheritedErr error
-	var wasRefused bool
+	var wasRefused, wasAdmitted bool
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
-		current.isFirstOnNode, current.followsOverload = failureCount < nodeCount, wasRefused
+		current.isFirstOnNode, current.followsOverload, current.followsAdmission = failureCount < nodeCount, wasRefused, wasAdmitted
+		current.startedAt = time.Now()
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {
-			budget.RecordSuccess(credit * cost)
+			retries.RecordSuccess()
 			return nil
+		}
+		if wasRefused && GetCode(err) == CodeOverloaded {
+			retries.RecordRefusal(current.getRefusedCost(cost), current.startedAt)
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
@@ -156,16 +151,14 @@ func (c *Client) retryWithBudget(
 			return lastErr
 		}
 		// Once a call has met an overload, its other failures are likely to have the same cause.
-		wasAdmitted := errors.Is(err, ErrPending) || current.hasProgressed
+		wasAdmitted = errors.Is(err, ErrPending) || current.hasProgressed
 		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !wasAdmitted
 		if wasRefused || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), wasRefused)
 			waitBackoff(ctx, retryDelay)
 		}
 		if wasRefused {
-			budget.Wait(ctx, cost)
-			// A retry that succeeds returns its cost, so a backlog drains as fast as the nodes take it.
-			credit = 1 + failedRetriesPerSuccess
+			retries.Wait(ctx, cost)
 		}
 	}
 	if lastErr == nil {
@@ -205,18 +198,21 @@ func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) i
 	if behind, isBehind := errors.AsType[*behindError](err); isBehind {
 		nextIndex = behind.aheadIndex
 	}
-	isOverloaded := GetCode(err) == CodeOverloaded
+	retryIndex, isOverloaded := nextIndex, GetCode(err) == CodeOverloaded
 	if isOverloaded {
+		// The refused requests spread over the next nodes that their calls have not tried.
+		candidateCount := min(max(len(c.endpoints)-failureCount, 1), maxCandidateNodes)
+		retryIndex = (nextIndex + rand.IntN(candidateCount)) % len(c.endpoints)
 		failed.refusedAt.Store(new(time.Now()))
 	}
 	// Moving all new requests from an overloaded node that still takes some would overload the next one.
 	if (isOverloaded || errors.Is(err, ErrPending)) && hasHappenedWithin(&failed.refusedAt, failbackInterval) &&
 		hasHappenedWithin(&failed.admittedAt, failbackInterval) {
-		return nextIndex
+		return retryIndex
 	}
 	c.failbackCheckedAt.Store(new(time.Now()))
 	c.preferredIndex.CompareAndSwap(int32(failed.index), int32(nextIndex))
-	return nextIndex
+	return retryIndex
 }
 
 // isNodeRefusal reports an error that this node will repeat but another may not.

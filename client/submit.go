@@ -115,17 +115,8 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 // submitChunk sends the unfinished transactions again until none is left.
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration, finished chan<- *outgoing) error {
 	var refusalErr error
-	retryCount := 0
-	err := c.retryWithBudget(ctx, c.submitBudget, computeRetryCost(unfinished), func(current *attempt) (err error) {
-		sent, sentAt := unfinished, time.Now()
-		var completed []*outgoing
-		defer func() {
-			traceAttempt(ctx, SubmitAttempt{NodeIndex: current.index, RetryCount: retryCount, SentAt: sentAt, Err: err}, sent)
-			retryCount++
-			for index := 0; finished != nil && index < len(completed); index++ {
-				finished <- completed[index]
-			}
-		}()
+	var completed []*outgoing
+	send := func(current *attempt, sent []*outgoing) error {
 		response, err := c.sendTransactions(ctx, current, sent, wait)
 		if err != nil {
 			if !isBeforeAdmission(err) {
@@ -149,22 +140,26 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 			}
 			completed = append(completed, transaction)
 		}
+		current.completedRatio = float64(len(completed)) / float64(len(sent))
+		return err
+	}
+	retryCount, load := 0, describeLoad(unfinished)
+	retries := c.getSubmitThrottle(throttleKey{retriesIndex, load.member})
+	err := c.retryWithThrottle(ctx, retries, load.cost, func(current *attempt) error {
+		sent := unfinished
+		completed = nil
+		err := c.throttleNewRequest(current, load, func() error { return send(current, sent) })
+		traceAttempt(ctx, SubmitAttempt{NodeIndex: current.index, RetryCount: retryCount, SentAt: current.startedAt, Err: err}, sent)
+		retryCount++
+		for index := 0; finished != nil && index < len(completed); index++ {
+			finished <- completed[index]
+		}
 		return err
 	})
 	for _, transaction := range unfinished {
 		*transaction.result = transaction.describeResult()
 	}
 	return cmp.Or(err, refusalErr)
-}
-
-// computeRetryCost keeps the successes of small requests from paying for as many retries of large ones.
-func computeRetryCost(transactions []*outgoing) float64 {
-	const bytesPerCost, maxCost = 2 << 10, retryBurst / maxConcurrentChunks
-	sizeBytes := 0
-	for _, transaction := range transactions {
-		sizeBytes += len(transaction.raw.Bytes)
-	}
-	return min(max(float64(sizeBytes)/bytesPerCost, 1), maxCost)
 }
 
 // describeResult returns the result so far, with the status unknown if no node has answered.

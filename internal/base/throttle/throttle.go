@@ -1,0 +1,121 @@
+// Package throttle keeps a sender's rate near the rate that an overloaded receiver admits. A refusal
+// costs the receiver almost as much as a small request that it serves, so the excess must end at the sender.
+package throttle
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// headroomFactor is the sent rate over the admitted one, while the receiver refuses at least minRefusedRatio of what it
+	// admits. With fewer refusals the factor grows in proportion, and below minRefusedCost there is no limit.
+	headroomFactor, minRefusedRatio, minRefusedCost = 1.5, 1.0 / 8, 1.0 / 8
+	// The costs are moving averages with a time constant of averagedPeriods.
+	averagedPeriods = 2
+	// A success after outagePeriods without one ends the limit, because an outage says nothing about capacity.
+	outagePeriods = 2
+	// pollsPerPeriod bounds the sleep of the oldest waiter, since the rate can rise meanwhile.
+	pollsPerPeriod = 100
+)
+
+// Config has the limits of a Throttle. The caller chooses the unit of cost. All values are positive.
+type Config struct {
+	// Period is the interval at which the receiver frees capacity.
+	Period time.Duration
+	// Burst is the cost that passes after the first refusal, and FloorPerSecond what passes without any admission.
+	Burst, FloorPerSecond float64
+}
+
+// Throttle is a token bucket whose rate follows the cost that was sent and not refused. It limits
+// nothing before the first refusal. It is safe for concurrent use.
+type Throttle struct {
+	config Config
+	// oldestWaiter has an element while a call of Wait is next. A channel serves its senders in order.
+	oldestWaiter chan struct{}
+
+	mutex sync.Mutex
+	// admittedCost includes the requests that have no answer yet. It was nearly 0 at startedAt.
+	balance, admittedCost, refusedCost float64
+	updatedAt, startedAt, succeededAt  time.Time
+}
+
+// New returns a throttle without a limit.
+func New(config Config) *Throttle {
+	now := time.Now()
+	return &Throttle{config: config, oldestWaiter: make(chan struct{}, 1), updatedAt: now, succeededAt: now}
+}
+
+// TryAcquire reports whether a request of cost may be sent now, and then counts it as admitted.
+func (t *Throttle) TryAcquire(cost float64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.updateBalance(); t.balance <= 0 {
+		return false
+	}
+	if t.admittedCost < 1 && t.refusedCost < minRefusedCost {
+		t.startedAt = t.updatedAt
+	}
+	t.balance, t.admittedCost = t.balance-cost, t.admittedCost+cost
+	return true
+}
+
+// Wait returns once TryAcquire has succeeded or ctx has ended. Waiters pass in order.
+func (t *Throttle) Wait(ctx context.Context, cost float64) {
+	select {
+	case t.oldestWaiter <- struct{}{}:
+		defer func() { <-t.oldestWaiter }()
+	case <-ctx.Done():
+		return
+	}
+	for ctx.Err() == nil && !t.TryAcquire(cost) {
+		select {
+		case <-time.After(t.config.Period / pollsPerPeriod):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// RecordRefusal records that the receiver has refused refusedCost of what was acquired at sentAt.
+func (t *Throttle) RecordRefusal(refusedCost float64, sentAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.updateBalance()
+	t.admittedCost = max(t.admittedCost-refusedCost*t.computeDecay(t.updatedAt.Sub(sentAt)), 0)
+	t.refusedCost += refusedCost
+}
+
+// RecordSuccess records that the receiver has completed a request.
+func (t *Throttle) RecordSuccess() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(t.succeededAt) >= outagePeriods*t.config.Period {
+		t.refusedCost = 0
+	}
+	t.succeededAt = now
+}
+
+// computeDecay returns the weight of a cost of that age.
+func (t *Throttle) computeDecay(age time.Duration) float64 {
+	return math.Exp(-age.Seconds() / (averagedPeriods * t.config.Period.Seconds()))
+}
+
+// updateBalance requires mutex.
+func (t *Throttle) updateBalance() {
+	now, period := time.Now(), t.config.Period
+	elapsed := now.Sub(t.updatedAt)
+	decay := t.computeDecay(elapsed)
+	t.admittedCost, t.refusedCost, t.updatedAt = t.admittedCost*decay, t.refusedCost*decay, now
+	if t.refusedCost < minRefusedCost {
+		t.balance = t.config.Burst
+		return
+	}
+	// The average of a recent start covers less time.
+	averagedSeconds := averagedPeriods * period.Seconds() * (1 - t.computeDecay(max(now.Sub(t.startedAt), period/2)))
+	factor := headroomFactor * max(minRefusedRatio*t.admittedCost/t.refusedCost, 1)
+	costPerSecond := factor*t.admittedCost/averagedSeconds + t.config.FloorPerSecond
+	t.balance = min(t.balance+costPerSecond*elapsed.Seconds(), max(t.config.Burst, costPerSecond*period.Seconds()/4))
+}
