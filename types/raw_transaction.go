@@ -120,6 +120,18 @@ func (r *RawTransaction) ParseValidated(data []byte) (rest []byte, err error) {
 	return r.setBytes(data, rest)
 }
 
+// ParseHead views the envelope and the first item of the transaction at the start of data, which may be truncated after
+// them, as a transaction with one item and no signature. It reports whether they are complete, and validates nothing.
+func (r *RawTransaction) ParseHead(data []byte) (isComplete bool) {
+	if !r.parseEnvelope(data) {
+		return false
+	}
+	r.Bytes, r.ItemCount = data, 1
+	item := r.newItemParser()
+	_, isComplete = item.parseNext(data[r.getItemsOffset():])
+	return isComplete && item.Kind != ItemSecondaryID
+}
+
 func (r *RawTransaction) countKind(kind ItemKind) {
 	if kind == ItemSecondaryID {
 		r.SecondaryIDCount++

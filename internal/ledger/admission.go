@@ -84,7 +84,8 @@ func checkEnvelope(registry *Registry, rules *types.Rules, member *Member, raw *
 	case !rules.HasGovernance:
 		return fmt.Errorf("%w: version %d has no threshold keys", ErrUnsupported, rules.Version)
 	}
-	if err := checkApprovals(rules, member, raw); err != nil {
+	// The copy keeps raw off the heap for all other transactions.
+	if err := checkApprovals(rules, member, new(*raw)); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnauthorizedKey, err)
 	}
 	return nil

@@ -119,6 +119,7 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 		return nil, err
 	}
 	if err := b.checkPrefix(body); err != nil {
+		releaseBodyBuffer(body)
 		// A client that cannot finish its write may never read the refusal.
 		_, _ = io.CopyN(io.Discard, b.source, apitypes.MaxRequestBytes)
 		return nil, err
@@ -130,15 +131,15 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 }
 
 // readUpTo appends to body until it has maxBytes or the input ends. The buffer grows only with the charged
-// bytes, and not beyond declaredBytes unless that is negative.
+// bytes. One that is too large for a pool does not grow beyond declaredBytes, unless that is negative.
 func (b *meteredBody) readUpTo(body []byte, maxBytes int, declaredBytes int64) ([]byte, error) {
 	for len(body) < maxBytes {
 		if len(body) == cap(body) {
 			capacity := max(bufferGrowthFactor*len(body), maxUnchargedBytes)
-			if declaredBytes >= int64(len(body)) {
+			if declaredBytes >= int64(len(body)) && findBodyPool(capacity) == nil {
 				capacity = min(capacity, int(declaredBytes)+1) // The last read needs a byte to report the end.
 			}
-			body = append(make([]byte, 0, capacity), body...)
+			body = growBodyBuffer(body, capacity)
 		}
 		count, err := b.Read(body[len(body):min(cap(body), maxBytes)])
 		if body = body[:len(body)+count]; errors.Is(err, io.EOF) {

@@ -15,6 +15,7 @@ import (
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 func TestBulkRequestIsRefusedWholeOnlyIfNewAndOfAFullMember(t *testing.T) {
@@ -117,4 +118,48 @@ func TestClientMarksItsRetryAndStaysWithAnOverloadedNode(t *testing.T) {
 	testnet.Must(c.Submit(t.Context(), network.SignTransfer(0, 3, "new", 1, 0)))
 	pendingCounts := [2]int{first.Ingress.CountPending(), second.Ingress.CountPending()}
 	apitest.AssertEqual(t, "pending transfers by node", pendingCounts, [2]int{2, 1})
+}
+
+func TestLargeTransactionIsRefusedByItsFirstItem(t *testing.T) {
+	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) }
+	network, node := startNode(t, apitest.Options{HasCapacity: hasCapacity})
+	for memberIndex, expected := range []int{http.StatusTooManyRequests, http.StatusBadRequest} {
+		transfers := make([]types.Transfer, 1000)
+		for index := range transfers {
+			from, to := testnet.NewAccount(memberIndex, 0), testnet.NewAccount(3, 0)
+			transfers[index] = types.Transfer{ID: fmt.Sprint("transfer-", index), From: from, To: to, Amount: 1}
+		}
+		request := client.SubmitRequest{Transactions: [][]byte{network.SignTransfers(memberIndex, 0, transfers...)}}
+		// Only a node that decodes the whole body finds the syntax error.
+		body := string(testnet.Must(json.Marshal(request))) + "}"
+		apitest.AssertEqual(t, "status", serveRequest(node, http.MethodPost, "/v1/transactions", body).Code, expected)
+	}
+}
+
+func TestClientSendsAFullNodeLittleOfItsMembersExcess(t *testing.T) {
+	const callCount = 2000
+	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) }
+	network, node := startNode(t, apitest.Options{HasCapacity: hasCapacity})
+	transport := &countingTransport{RoundTripper: client.NewTransport(nil)}
+	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: transport})
+	defer c.Close()
+	transaction := network.SignTransfer(0, 3, "excess", 1, 0)
+	for range callCount {
+		_, err := c.Submit(t.Context(), transaction)
+		apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeOverloaded)
+	}
+	if sentCount := transport.count.Load(); sentCount > callCount/2 {
+		t.Errorf("the client has sent %d of %d requests, expected at most half", sentCount, callCount)
+	}
+	testnet.Must(c.Submit(t.Context(), network.SignTransfer(1, 3, "other member", 1, 0)))
+}
+
+type countingTransport struct {
+	http.RoundTripper
+	count atomic.Int64
+}
+
+func (c *countingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	c.count.Add(1)
+	return c.RoundTripper.RoundTrip(request)
 }

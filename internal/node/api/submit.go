@@ -53,13 +53,14 @@ func (s *Server) checkCapacity(e *exchange, prefix []byte) (err error) {
 	return err
 }
 
-// sampleTransactions decodes up to maxCount transactions at the start of a body.
+// sampleTransactions decodes up to maxCount transactions at the start of a body. The last can be truncated.
 func sampleTransactions(prefix []byte, maxCount int) (sample [][]byte) {
 	// The transactions are the only array of a valid request, and base64 has no comma.
 	_, elements, _ := bytes.Cut(prefix, []byte("["))
 	for element := range bytes.SplitSeq(elements, []byte(",")) {
 		var next encodedTransaction
-		if len(sample) == maxCount || next.UnmarshalText(bytes.Trim(element, "\"]} \t\r\n")) != nil {
+		text := bytes.Trim(element, "\"]} \t\r\n")
+		if len(sample) == maxCount || next.UnmarshalText(text[:len(text)/4*4]) != nil || next.err != nil {
 			break
 		}
 		sample = append(sample, next.bytes)
@@ -87,7 +88,7 @@ func decodeSubmission(body []byte) (request apitypes.SubmitRequest, base64Errors
 
 func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 	request, base64Errors, err := decodeSubmission(body)
-	if err != nil {
+	if releaseBodyBuffer(body); err != nil {
 		return nil, err
 	}
 	transactions, wait := request.Transactions, time.Duration(request.WaitMilliseconds)*time.Millisecond

@@ -29,7 +29,7 @@ var (
 // Submit admits encoded transactions, and waits at most wait for their final
 // statuses. It retains encoded. After an error, any of them may have been accepted.
 func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*apitypes.SubmitResponse, error) {
-	s, err := parseSubmission(encoded)
+	s, err := parseSubmission(encoded, apitypes.ParseTransaction)
 	if err == nil {
 		err = in.queue.push(s)
 	}
@@ -49,7 +49,7 @@ func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Durat
 
 // SubmitInline is Submit with no queue and no wait, for a caller that does not run Run.
 func (in *Ingress) SubmitInline(ctx context.Context, encoded [][]byte) (*apitypes.SubmitResponse, error) {
-	s, err := parseSubmission(encoded)
+	s, err := parseSubmission(encoded, apitypes.ParseTransaction)
 	if err != nil {
 		return nil, err
 	}

@@ -36,8 +36,8 @@ func (in *Ingress) countExcessBytes() int {
 // That has about sizeBytes of transactions, and starts with sample.
 func (in *Ingress) AdmitRetry(sample [][]byte, sizeBytes int) error {
 	var first types.RawTransaction
-	if len(sample) > 0 {
-		first, _ = apitypes.ParseTransaction(sample[0]) // The admission reports a malformed transaction.
+	if len(sample) > 0 && !first.ParseHead(sample[0]) {
+		first = types.RawTransaction{} // The admission reports a malformed transaction.
 	}
 	if ledger.CountsAsOperation(&first) || in.config.Quota.AdmitRetry(string(first.Member), sizeBytes) {
 		return nil
@@ -48,7 +48,7 @@ func (in *Ingress) AdmitRetry(sample [][]byte, sizeBytes int) error {
 // CheckCapacity lets a server refuse a submission that starts with sample before decoding it.
 // It returns the problem overloaded if all of sample would be refused or, with isBulk, any of it.
 func (in *Ingress) CheckCapacity(sample [][]byte, isBulk bool) error {
-	s, err := parseSubmission(sample)
+	s, err := parseSubmission(sample, parseHead)
 	if err != nil {
 		return err
 	}
@@ -71,6 +71,16 @@ func (in *Ingress) CheckCapacity(sample [][]byte, isBulk bool) error {
 	return nil
 }
 
+var errIncompleteHead = apitypes.NewProblem(apitypes.CodeMalformedTransaction, "transaction has no complete item")
+
+// parseHead takes the same time for any number of items, and accepts a transaction that a body's prefix truncates.
+func parseHead(encoded []byte) (raw types.RawTransaction, _ *apitypes.Problem) {
+	if !raw.ParseHead(encoded) {
+		return types.RawTransaction{}, errIncompleteHead
+	}
+	return raw, nil
+}
+
 // refuseOverQuota refuses, before their signature checks, the transactions of members
 // that have used their share. A repeat passes, so that its sender gets its outcome.
 func (in *Ingress) refuseOverQuota(submissions group) {
@@ -81,6 +91,7 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	if len(transactions) == 0 {
 		return
 	}
+	in.config.Quota.RecordRefusal()
 	// These are repeats, and their lookups would wait for the archive.
 	for _, index := range slices.Backward(in.config.History.MatchArchivedIDs(digests)) {
 		transactions, digests = slices.Delete(transactions, index, index+1), slices.Delete(digests, index, index+1)

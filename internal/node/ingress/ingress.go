@@ -44,6 +44,7 @@ type Node interface {
 type Quota interface {
 	GetRemainingBytes() int
 	HasCapacity(member []byte) bool
+	RecordRefusal()
 	AdmitRetry(member string, sizeBytes int) bool
 }
 

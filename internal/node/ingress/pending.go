@@ -192,7 +192,7 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 			t.weights.AddAmount(item.pending.member, item.pending.weight)
 		}
 		if source != item.transaction {
-			source, added = item.transaction, []*types.RawTransaction{&item.transaction.raw.RawTransaction}
+			source, added = item.transaction, item.transaction.raw.AsList()
 		}
 		item.pending.addTransaction(added)
 		item.pending.expiryMilliseconds = max(item.pending.expiryMilliseconds, item.transaction.raw.Expiry.UnixMilli())

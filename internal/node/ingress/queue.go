@@ -17,14 +17,17 @@ const (
 	// After maxQueueDelay a submission is refused, so that its client tries another node.
 	maxQueueDelay = time.Second
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
-	maxGroupItems = 1000
+	maxGroupItems = 4096
 	// groupInterval separates the starts of groups unless they are full. A group shares one signature batch, ID check
 	// and loop event. busyGroupInterval applies from minBusyWaiters waiting requests or minBusyTransfers
 	// pending transfers, and gives 8,000 requests/s groups of 160.
 	groupInterval     = 4 * time.Millisecond
 	busyGroupInterval = 20 * time.Millisecond
-	minBusyTransfers  = 1 << 14
-	minBusyWaiters    = 1024
+	// Early in a slot, where a wait makes no transfer miss its block, a busy node has as few as minGroupsPerSlot.
+	// An equation costs as much for each key as for two signatures, and as much for itself as for 250.
+	minGroupsPerSlot = 20
+	minBusyTransfers = 1 << 14
+	minBusyWaiters   = 1024
 	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
 	// peers, so the next group's admission starts.
 	maxAdmissionWait = 20 * time.Millisecond
@@ -158,11 +161,20 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 			in.admitGroup(ctx, submissions)
 		})
 		if !hasMore && (in.waitingCount.Load() >= minBusyWaiters || in.CountPending() >= minBusyTransfers) {
-			time.Sleep(busyGroupInterval)
+			time.Sleep(in.selectBusyGroupInterval())
 		} else if !hasMore {
 			time.Sleep(groupInterval)
 		}
 	}
+}
+
+func (in *Ingress) selectBusyGroupInterval() time.Duration {
+	slot := in.config.Genesis.SlotDuration()
+	remaining := slot - in.config.Now().Sub(in.config.Genesis.SlotEnd(0))%slot
+	if remaining < slot/4 {
+		return busyGroupInterval
+	}
+	return max(slot/minGroupsPerSlot, busyGroupInterval)
 }
 
 // admitGroup admits submissions together, unless one of them could then fail or delay the others.

@@ -108,14 +108,16 @@ func (i *item) hasLeaf(variant itemVariant) bool {
 }
 
 // parseSubmission fails only if the request exceeds a limit.
-func parseSubmission(encoded [][]byte) (*submission, error) {
+func parseSubmission(
+	encoded [][]byte, parse func([]byte) (types.RawTransaction, *apitypes.Problem),
+) (*submission, error) {
 	if len(encoded) > apitypes.MaxTransactionsPerRequest {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "request has %d transactions, the limit is %d", len(encoded), apitypes.MaxTransactionsPerRequest)
 	}
 	s, itemCount := &submission{transactions: make([]transaction, len(encoded))}, 0
 	previous := malformedTransaction
 	for index := range s.transactions {
-		raw, problem := apitypes.ParseTransaction(encoded[index])
+		raw, problem := parse(encoded[index])
 		s.transactions[index] = transaction{raw: malformedTransaction, problem: problem}
 		if itemCount += raw.ItemCount; problem == nil && itemCount <= apitypes.MaxTransfersPerRequest {
 			previous = mempool.NewTransaction(&raw, previous)

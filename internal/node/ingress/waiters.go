@@ -13,6 +13,8 @@ const (
 	waitersPerCohort = 32
 	// maxDeadlineDelay is how long after its deadline the first waiter of a cohort wakes.
 	maxDeadlineDelay = 5 * time.Millisecond
+	// maxWakeDuration bounds the yields for one block, and with them the delay of the next.
+	maxWakeDuration = 400 * time.Millisecond
 )
 
 // cohort is consecutive waiters with nearly the same deadline. They share a channel and a timer.
@@ -62,9 +64,13 @@ func (q *waiterQueue) takeCohorts() (cohorts []*cohort) {
 // wakeCohorts wakes the oldest requests first, so the time to write a block's responses
 // adds to the shortest waits. It yields, so consensus never queues behind all of them.
 func wakeCohorts(cohorts []*cohort) {
-	for _, next := range cohorts {
-		if next.timer.Stop() {
-			close(next.woken)
+	start := time.Now()
+	for index, next := range cohorts {
+		if !next.timer.Stop() {
+			continue
+		}
+		// On a saturated core, each yield lasts for the time slices of all other goroutines.
+		if close(next.woken); time.Since(start) < maxWakeDuration*time.Duration(index+1)/time.Duration(len(cohorts)) {
 			runtime.Gosched()
 		}
 	}

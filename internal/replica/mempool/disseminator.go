@@ -236,13 +236,18 @@ func (d *Disseminator) publishRound(bundles []queuedBundle) {
 		return false
 	})
 	batchBytes, shape := d.planBatches(roundBytes)
+	separatesSizes := d.batches.AreBlocksFull()
+	if separatesSizes {
+		slices.SortStableFunc(bundles, func(left, right queuedBundle) int { return batchpool.CompareSizes(left.Batch, right.Batch) })
+	}
 	var senders []wire.Peer
 	replies := map[wire.Peer]acknowledgments{}
 	for len(bundles) > 0 && d.isEligible() {
 		parts := []*ledger.Batch{bundles[0].Batch}
 		sizeBytes := parts[0].CountBytes()
 		for ; len(parts) < len(bundles); parts = append(parts, bundles[len(parts)].Batch) {
-			if sizeBytes += bundles[len(parts)].CountBytes(); sizeBytes > batchBytes {
+			next := bundles[len(parts)].Batch
+			if sizeBytes += next.CountBytes(); sizeBytes > batchBytes || (separatesSizes && batchpool.CompareSizes(parts[0], next) != 0) {
 				break
 			}
 		}

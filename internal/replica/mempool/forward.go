@@ -21,6 +21,8 @@ const (
 	// member's, so that it delays no other member. The rest are the oldest, so that the
 	// busiest member's transactions are final before its clients time out.
 	fairTurnInterval = 4
+	// typicalBundleHeaderBytes cover the attestations of three archive nodes.
+	typicalBundleHeaderBytes = 400
 )
 
 // bundle is forwarded transactions, until a block resolves them or they are lost.
@@ -65,6 +67,8 @@ type forwarding struct {
 	// probedSequence is the last bundle whose delay has caused probes.
 	probedSequence uint64
 	nextProbeAt    time.Duration
+	// messageBuffer is empty outside sendBundles.
+	messageBuffer []byte
 	// window has the unacknowledged bundles.
 	window congestionWindow
 	// failureCount counts the timeouts since a block last resolved an own transaction.
@@ -229,18 +233,20 @@ func (p *Pool) sendBundles(bundles []*bundle) {
 		p.lastSequence++
 		sent.sequence, sent.disseminator, sent.changedAt, sent.timeout = p.lastSequence, disseminator, p.ctx.Elapsed(), timeout
 		sent.sentAt = sent.changedAt
-		transactions := make([]byte, 0, sent.sizeBytes)
+		start := len(p.messageBuffer)
 		for _, pending := range sent.entries {
-			transactions = append(transactions, pending.transaction.Bytes...)
+			p.messageBuffer = append(p.messageBuffer, pending.transaction.Bytes...)
 		}
-		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: transactions})
+		message.bundles = append(message.bundles, forwardedBundle{sequence: sent.sequence, transactions: p.messageBuffer[start:]})
 		p.window.inFlightBytes += sent.sizeBytes
 	}
 	p.bundles = append(p.bundles, bundles...)
+	payload := codec.Append(make([]byte, 0, len(p.messageBuffer)+len(bundles)*typicalBundleHeaderBytes), message)
+	p.messageBuffer = p.messageBuffer[:0]
 	if other, isConnected := p.peers.FindPreferred(disseminator); isConnected && p.peers.IsSelf(disseminator) && p.peers.Role() == peers.RoleStandby {
-		p.ctx.Send(other, wire.KindTransactions, codec.Encode(message)) // SendTo would deliver message to this process.
+		p.ctx.Send(other, wire.KindTransactions, payload) // SendTo would deliver message to this process.
 	} else {
-		p.peers.SendTo(disseminator, wire.KindTransactions, codec.Encode(message))
+		p.peers.SendTo(disseminator, wire.KindTransactions, payload)
 	}
 	p.deliveryTimer.RunBy(p.ctx.Elapsed() + p.getAcknowledgmentDelay())
 	p.hedgeTimer.RunBy(p.ctx.Elapsed() + p.tuning.HedgeDelay/2)
@@ -253,7 +259,10 @@ func (p *Pool) handleAcknowledgments(sender wire.Peer, received *acknowledgments
 			continue
 		}
 		sent := p.bundles[index]
-		p.window.recordDelivery(sent.sizeBytes, max(p.ctx.Elapsed()-sent.changedAt-getRoundInterval(p.ctx, p.batches), 0))
+		delay := max(p.ctx.Elapsed()-sent.changedAt-getRoundInterval(p.ctx, p.batches), 0)
+		if p.window.recordDelivery(sent.sizeBytes, delay); delay < p.window.getTargetDelay()/4 {
+			p.Quota.setBlocked(false) // The window is still growing, and the path has no queue.
+		}
 		sent.key, sent.isAcknowledged, sent.changedAt = next.key, true, p.ctx.Elapsed()
 		p.ctx.ExemptMessage()
 	}

@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -92,24 +91,25 @@ func TestRateLimitedOperationsAreForwardedAgain(t *testing.T) {
 }
 
 func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
-	c := newCluster(limitBlockTransfers)
-	n := c.getIngress(1)
-	for range 4 {
-		n.checkAdd(t, c.signTransfers(0, smallBlockTransfers/2), nil)
+	const half = smallBlockTransfers / 2
+	// After one full block, the operation precedes the backlog.
+	for backlogCount, expectedCounts := range map[int][]int{2: {2 * half, 1}, 4: {2 * half, half + 1, half}} {
+		c := newCluster(limitBlockTransfers)
+		n := c.getIngress(1)
+		for range backlogCount {
+			n.checkAdd(t, c.signTransfers(0, half), nil)
+		}
+		n.checkAdd(t, c.signOperation(0, 0), nil)
+		c.checkItemCounts(t, expectedCounts...)
+		checkEmpty(t, n.pool)
 	}
-	n.checkAdd(t, c.signOperation(0, 0), nil)
-	c.checkItemCounts(t, smallBlockTransfers, smallBlockTransfers, 1)
-	checkEmpty(t, n.pool)
 }
 
-func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) { checkBacklogDelaysNoOther(t, 1) }
-
-func TestBacklogDelaysNoOtherMemberWithAnySeed(t *testing.T) {
-	knownissue.ExpectFailure(t, "One member's backlog can delay others.", "is not in the two blocks", func(t *testing.T) {
-		for seed := range uint64(30) {
-			checkBacklogDelaysNoOther(t, seed)
-		}
-	})
+func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		checkBacklogDelaysNoOther(t, seed)
+	}
 }
 
 func checkBacklogDelaysNoOther(t *testing.T, seed uint64) {

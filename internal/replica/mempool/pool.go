@@ -72,7 +72,7 @@ type Pool struct {
 // NewPool returns an empty pool for the chain of keepers.
 func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, keepers *keeper.Keeper) *Pool {
 	p := &Pool{
-		Quota: newQuota(ctx, batches.GetBusyDuration),
+		Quota: newQuota(ctx, batches),
 		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
 		forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
@@ -167,6 +167,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	// After a snapshot sync the skipped blocks may hold any of the IDs.
 	hasGap := finalized.Block.Header.Height != p.tip.Height+1
 	slotInterval := time.Duration(finalized.Block.Header.Slot-p.tip.Slot) * p.ctx.Slot
+	hasFailedView := finalized.Block.Header.View > p.tip.View+1
 	p.tip = finalized.Block.Header
 	if len(p.entries) > 0 {
 		p.removeFinal(finalized.Result.IDs, hasGap)
@@ -181,7 +182,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 		overdueBytes: p.countWaitingBytes(overdueDelay), lateBytes: p.countWaitingBytes(overdueDelay / 2),
 		validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
-		slotInterval: slotInterval,
+		slotInterval: slotInterval, finalityDelay: p.getTimeSinceSeal(), hasFailedView: hasFailedView,
 	})
 }
 

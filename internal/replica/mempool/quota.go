@@ -11,6 +11,9 @@ import (
 // rateSampleCount blocks make one small block harmless.
 const rateSampleCount = 3
 
+// sharedBlockDivisor lets a member with a sixteenth of all traffic move to any node.
+const sharedBlockDivisor = 8
+
 type rateSample struct {
 	resolvedBytes int
 	interval      time.Duration
@@ -29,6 +32,15 @@ type blockLoad struct {
 	validatorCount                 int
 	// slotInterval is the block time since the parent, which also shows a stall before a restart.
 	slotInterval time.Duration
+	// finalityDelay is the time since the block's seal, and hasFailedView says that an earlier leader has added to it.
+	finalityDelay time.Duration
+	hasFailedView bool
+}
+
+// networkLoad is the part of batchpool.Pool that describes all nodes' batches. Its methods are safe on any goroutine.
+type networkLoad interface {
+	GetVerificationDelay() time.Duration
+	GetUnorderedBytes() int
 }
 
 // Quota is the load controller. It limits the bytes that are pending at this node:
@@ -43,21 +55,25 @@ type blockLoad struct {
 // transaction waits for about 1.5 slots in an overload, whether cores or links are the bottleneck.
 //
 // Two consecutive blocks that leave a backlog start an overload. The floors of all
-// validators' limits then add up to half of a recent block. See journal/overload.md.
+// validators' limits then add up to half of a recent block. See journal/overload.md. Short of that, a node
+// may hold sharedBytes while the leader keeps up, so that a member can move its load to it.
+//
+// A delayLimit lowers the limit further while refusals and late blocks coincide.
 //
 // Operations have a limit of their own, because each block takes only a few of them.
 //
 // Its exported methods are safe on any goroutine, so that ingress can refuse a request
 // before it reads it.
 type Quota struct {
-	ctx    *loop.Context
-	tuning *tuning.Admission
-	// getBusyDuration is safe on any goroutine.
-	getBusyDuration func() time.Duration
+	ctx     *loop.Context
+	tuning  *tuning.Admission
+	network networkLoad
 
 	mutex sync.Mutex
 	usage
 	limitBytes, floorBytes, maxBytes int
+	// sharedBytes is the part of the network's capacity that any node may use, whatever it has delivered before.
+	sharedBytes int
 	// resolvedBytes were released since finalizedAt. samples has the newest block first.
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
@@ -75,12 +91,13 @@ type Quota struct {
 	// admittedBytes were added since finalizedAt.
 	admittedBytes int
 	retries       retryAllowance
+	delay         delayLimit
 }
 
-func newQuota(ctx *loop.Context, getBusyDuration func() time.Duration) *Quota {
+func newQuota(ctx *loop.Context, network networkLoad) *Quota {
 	values := &ctx.Tuning().Admission
 	return &Quota{
-		ctx: ctx, tuning: values, getBusyDuration: getBusyDuration, finalizedAt: ctx.Elapsed(),
+		ctx: ctx, tuning: values, network: network, finalizedAt: ctx.Elapsed(),
 		limitBytes: values.MaxPendingBytes, maxBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
 	}
 }
@@ -108,6 +125,13 @@ func (q *Quota) HasCapacity(member []byte) bool {
 	return q.isBelowLimit(member, q.getCurrentLimit())
 }
 
+// RecordRefusal records that another limit of the node has refused a transaction for overload.
+func (q *Quota) RecordRefusal() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.wasFull = true
+}
+
 // AdmitRetry reports whether a request that a node has refused as overload may be checked like a new one now.
 // It then counts against the allowance for retries.
 func (q *Quota) AdmitRetry(member string, sizeBytes int) bool {
@@ -129,11 +153,13 @@ func (q *Quota) isBelowLimit(member []byte, limitBytes int) bool {
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
 
 func (q *Quota) getCongestedLimit() int {
-	limitBytes := max(q.deliveredBytes*2, q.floorBytes)
+	limitBytes := max(q.estimateCapacity()*2, q.floorBytes)
 	if q.isForwardingBehind() {
 		limitBytes = max(q.deliveredBytes*3/2, min(q.floorBytes, q.ctx.Tuning().Batches.BundleBytes))
 	} else if q.overloadBlockCount > 0 {
 		limitBytes = max(q.deliveredBytes*3/2, q.floorBytes)
+	} else if q.network.GetUnorderedBytes() < q.sharedBytes*sharedBlockDivisor {
+		limitBytes = max(limitBytes, q.sharedBytes)
 	}
 	return min(limitBytes, q.maxBytes)
 }
@@ -143,7 +169,7 @@ func (q *Quota) isForwardingBehind() bool {
 }
 
 func (q *Quota) isBehind() bool {
-	return q.getTipAge() > q.tuning.MaxTipAge || q.getBusyDuration() > q.tuning.MaxBusyDuration || q.isForwardingBehind()
+	return q.getTipAge() > q.tuning.MaxTipAge || q.network.GetVerificationDelay() > q.tuning.MaxBusyDuration || q.isForwardingBehind()
 }
 
 // setBlocked records whether transactions wait for the forwarding window.
@@ -211,6 +237,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
 	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
+	q.sharedBytes = load.peakBlockBytes / sharedBlockDivisor
 	q.floorBytes, q.maxBytes = q.computeFloor(load), q.computeMaximum()
 	switch {
 	case q.wasCongested || q.hasBacklog:
@@ -222,13 +249,36 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	default:
 		q.limitBytes = q.maxBytes
 	}
+	isLate := q.applyDelayLimit(load, endsStall)
+	// Without a backlog, only the delay limit shows that the node is at its capacity.
+	wasCongested := q.wasCongested || q.hasBacklog || (q.delay.isActive() && q.overloadBlockCount == 0)
+	if q.wasFull || q.delay.isActive() || q.retries.capacityBytes > 0 {
+		q.ctx.Logger.Debug("load control", "resolved_bytes", q.resolvedBytes, "pending_bytes", q.memberBytes.GetTotal(),
+			"limit_bytes", q.limitBytes, "delay", load.finalityDelay, "base_delay", q.delay.baseDelay, "was_full", q.wasFull,
+			"was_congested", wasCongested, "retried_bytes", q.retries.usedBytes.GetTotal(), "retry_limit_bytes", q.retries.limitBytes)
+	}
 	q.retries.renewLimit(slotSummary{
-		admittedBytes: q.admittedBytes, deliveredBytes: q.deliveredBytes, lateBytes: load.lateBytes,
-		wasFull: q.wasFull, wasCongested: q.wasCongested || q.hasBacklog, endsStall: endsStall,
+		admittedBytes: q.admittedBytes, deliveredBytes: q.estimateCapacity(), lateBytes: load.lateBytes,
+		blockBytes: q.ctx.LastBlockBytes, peakBlockBytes: load.peakBlockBytes,
+		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
 	})
 	q.admittedBytes, q.resolvedBytes, q.finalizedAt = 0, 0, q.ctx.Elapsed()
 	q.wasFull, q.wasCongested = false, false
 	q.updateLargestMember()
+}
+
+// applyDelayLimit reports whether the block was late. A node with only sharedBytes cannot shorten the delay.
+func (q *Quota) applyDelayLimit(load blockLoad, endsStall bool) (isLate bool) {
+	if endsStall {
+		q.delay = delayLimit{baseDelay: q.delay.baseDelay}
+	} else if !load.hasFailedView {
+		isLate = q.delay.addSample(delaySample{
+			delay: load.finalityDelay, maxExcess: q.tuning.MaxExcessDelay, slot: q.ctx.Slot, wasFull: q.wasFull,
+			deliveredBytes: q.estimateCapacity(), pendingBytes: q.memberBytes.GetTotal(), overdueBytes: load.overdueBytes,
+		})
+	}
+	q.limitBytes = min(q.limitBytes, max(q.delay.getLimitBytes(), q.floorBytes, q.sharedBytes))
+	return isLate
 }
 
 // trackOverload separates an overload from a fault, whose backlog the next block takes whole.
@@ -244,10 +294,14 @@ func (q *Quota) trackOverload(hasBacklog bool) {
 	q.hasBacklog = hasBacklog
 }
 
+// estimateCapacity returns the bytes per slot that the node has delivered on average, or with the last block if that is more.
+func (q *Quota) estimateCapacity() int {
+	return max(q.deliveredBytes, q.samples[0].computeBytesPerSlot(q.ctx.Slot))
+}
+
 // computeMaximum exceeds MaxPendingBytes only at a node that has delivered a third of the result in one slot.
 func (q *Quota) computeMaximum() int {
-	lastBytes := q.samples[0].computeBytesPerSlot(q.ctx.Slot)
-	return min(max(3*max(q.deliveredBytes, lastBytes), q.tuning.MaxPendingBytes), q.tuning.MaxGrownPendingBytes)
+	return min(max(3*q.estimateCapacity(), q.tuning.MaxPendingBytes), q.tuning.MaxGrownPendingBytes)
 }
 
 // computeFloor returns at least 1, so that an empty pool admits a transaction.

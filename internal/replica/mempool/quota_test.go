@@ -62,7 +62,7 @@ type linkModel struct {
 
 func newLinkModel() *linkModel {
 	c := newCluster(nil)
-	return &linkModel{cluster: c, quota: newQuota(c.nodes[0].pool.ctx, func() time.Duration { return 0 })}
+	return &linkModel{cluster: c, quota: newQuota(c.nodes[0].pool.ctx, c.nodes[0].batches)}
 }
 
 // runSlot offers offeredBytes, and finalizes a block that resolves at most capacityBytes.
@@ -141,5 +141,26 @@ func TestQueuedOperationsLeaveThePaymentsTheirQuota(t *testing.T) {
 	c.checkItemCounts(t, 17, 16, 16)
 	if err := c.addBacklog(n, 0, 2*minLimitBytes); err != nil {
 		t.Fatalf("Add returned %v for a payment beside %d operations", err, operationCount)
+	}
+}
+
+type fakeNetworkLoad struct{ unorderedBytes int }
+
+func (*fakeNetworkLoad) GetVerificationDelay() time.Duration { return time.Hour }
+func (l *fakeNetworkLoad) GetUnorderedBytes() int            { return l.unorderedBytes }
+
+func TestBusyNodeTakesAMovedMemberWhileTheLeaderKeepsUp(t *testing.T) {
+	const ownBytes, blockBytes = 200_000, 64 * 200_000
+	m, network := newLinkModel(), new(fakeNetworkLoad)
+	m.quota.network = network
+	for range 5 {
+		m.runSlot(ownBytes, ownBytes)
+	}
+	if limitBytes := m.quota.getLimitBytes(); limitBytes != blockBytes/sharedBlockDivisor {
+		t.Errorf("the limit is %d bytes, expected %d", limitBytes, blockBytes/sharedBlockDivisor)
+	}
+	network.unorderedBytes = blockBytes
+	if limitBytes := m.quota.getLimitBytes(); limitBytes != 2*ownBytes {
+		t.Errorf("the limit is %d bytes beside a block of unordered batches, expected %d", limitBytes, 2*ownBytes)
 	}
 }

@@ -7,12 +7,14 @@ import (
 const (
 	// minOverloadedBlocks exceeds what the backlog of a failed leader causes.
 	minOverloadedBlocks = 3
-	// The allowance ends after minIdleBlocks in which it has refused nothing. A delayed refusal takes five.
-	minIdleBlocks = 8
+	// The allowance ends after minIdleBlocks in which it has refused nothing. Until then, a backlog can still come from another node.
+	minIdleBlocks = 32
 	// Retries first fill blocks to initialLoadRatio of the capacity, and always get minRetryRatio of it.
 	initialLoadRatio, minRetryRatio = 2.0 / 3, 1.0 / 8
-	// The nth consecutive timely block adds n times growthStep to that target, and any other block cuts it.
+	// The nth timely block that has used the allowance adds n times growthStep to that target, and a late one cuts it.
 	growthStep, reductionFactor = 1.0 / 256, 3.0 / 4
+	// The target grows only by growthStep while all nodes together fill blocks to nearCapacityRatio of the largest in the overload.
+	nearCapacityRatio = 2.0 / 3
 	// A block is timely if it leaves at most maxLateRatio of a slot's transactions late.
 	maxLateRatio = 1.0 / 64
 )
@@ -23,6 +25,8 @@ type retryAllowance struct {
 	// capacityBytes is what the node delivered per slot when it was last overloaded, or 0 outside an overload.
 	// targetBytes is for the new requests and the retries of one slot.
 	capacityBytes, targetBytes float64
+	// fullBlockBytes is the size of a block in that overload.
+	fullBlockBytes int
 	// limitBytes bounds usedBytes, which has the retries since the last block.
 	limitBytes int
 	usedBytes  fairshare.Counter
@@ -34,7 +38,11 @@ type retryAllowance struct {
 type slotSummary struct {
 	// lateBytes should have been in the second block.
 	admittedBytes, deliveredBytes, lateBytes int
-	wasFull, wasCongested, endsStall         bool
+	// blockBytes is the size of the second block, and peakBlockBytes that of the largest recent one.
+	blockBytes, peakBlockBytes       int
+	wasFull, wasCongested, endsStall bool
+	// isLate says that the second block was final later than usual.
+	isLate bool
 }
 
 // admitRetry charges a retry of member, if it fits. A small member's fits even after a large one has used the limit.
@@ -60,6 +68,7 @@ func (a *retryAllowance) getMinLimitBytes() int { return int(minRetryRatio*a.cap
 // renewLimit runs after each block.
 func (a *retryAllowance) renewLimit(slot slotSummary) {
 	newBytes := max(slot.admittedBytes-a.usedBytes.GetTotal(), 0)
+	isUsed := 4*a.usedBytes.GetTotal() >= 3*a.limitBytes
 	a.usedBytes = fairshare.Counter{}
 	if a.idleBlockCount++; !slot.wasFull {
 		a.overloadedBlockCount = 0
@@ -71,12 +80,17 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 		*a = retryAllowance{}
 	case slot.wasFull && slot.wasCongested && a.overloadedBlockCount >= minOverloadedBlocks:
 		a.capacityBytes, a.timelyBlockCount = float64(max(slot.deliveredBytes, 1)), 0
+		a.fullBlockBytes = slot.peakBlockBytes
 		a.targetBytes, a.limitBytes = initialLoadRatio*a.capacityBytes, a.getMinLimitBytes()
 		return
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0
-	default:
-		a.timelyBlockCount++
+	case slot.isLate:
+		a.timelyBlockCount = 0
+	case isUsed:
+		if a.timelyBlockCount++; float64(slot.blockBytes) > nearCapacityRatio*float64(a.fullBlockBytes) {
+			a.timelyBlockCount = 1
+		}
 		a.targetBytes *= 1 + growthStep*float64(a.timelyBlockCount)
 	}
 	a.limitBytes = max(int(a.targetBytes)-newBytes-slot.lateBytes, a.getMinLimitBytes())

@@ -17,11 +17,13 @@ type Transaction struct {
 	IDs []types.IDDigest
 	// firstID spares a single transfer an allocation.
 	firstID [1]types.IDDigest
+	list    [1]*types.RawTransaction
 }
 
 // NewTransaction shares the MemberName of previous, which may be nil, if that is the same.
 func NewTransaction(raw *types.RawTransaction, previous *Transaction) *Transaction {
 	t := &Transaction{RawTransaction: *raw}
+	t.list[0] = &t.RawTransaction
 	if previous != nil && previous.MemberName == string(raw.Member) {
 		t.MemberName = previous.MemberName
 	} else {
@@ -30,6 +32,9 @@ func NewTransaction(raw *types.RawTransaction, previous *Transaction) *Transacti
 	t.IDs = ledger.AppendIDs(slices.Grow(t.firstID[:0], raw.ItemCount), raw)
 	return t
 }
+
+// AsList returns a read-only list with only the transaction, without an allocation.
+func (t *Transaction) AsList() []*types.RawTransaction { return t.list[:] }
 
 // listPrimaryIDs returns the IDs that get an outcome. The result may alias t.IDs.
 func (t *Transaction) listPrimaryIDs() (ids []types.IDDigest) {

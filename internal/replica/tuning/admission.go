@@ -18,8 +18,10 @@ type Admission struct {
 	// exceed MinBacklogBytes, and an eighth of what was pending.
 	OverdueDelay    time.Duration
 	MinBacklogBytes int
-	// The node is behind once the last block is MaxTipAge old, or signature checks have
-	// been queued for MaxBusyDuration.
+	// A block is late if its finality follows its seal by MaxExcessDelay more than without overload.
+	MaxExcessDelay time.Duration
+	// The node is behind once the last block is MaxTipAge old, or a batch has waited
+	// for its signature checks for MaxBusyDuration.
 	MaxTipAge, MaxBusyDuration time.Duration
 	// Forwarding is behind once transactions have waited for its window throughout MaxBlockedDuration.
 	MaxBlockedDuration time.Duration
@@ -39,6 +41,7 @@ func newAdmission(slot time.Duration) Admission {
 		MaxOperationBytes:    2 << 20,
 		OverdueDelay:         slot / 2,
 		MinBacklogBytes:      2 << 10,
+		MaxExcessDelay:       slot / 8,
 		MaxTipAge:            slot * 5 / 4,
 		MaxBusyDuration:      slot / 8,
 		MaxBlockedDuration:   slot / 4,

@@ -198,6 +198,9 @@ func (n *Node) HasCapacity(member []byte) bool {
 	return n.options.HasCapacity == nil || n.options.HasCapacity(string(member))
 }
 
+// RecordRefusal implements ingress.Quota.
+func (*Node) RecordRefusal() {}
+
 // AdmitRetry implements ingress.Quota.
 func (n *Node) AdmitRetry(string, int) bool { return !n.RefusesRetries.Load() }
 

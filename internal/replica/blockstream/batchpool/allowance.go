@@ -66,6 +66,9 @@ func (p *Pool) EstimateFullBlockBytes() int {
 	return min(int(p.tip.Parameters.MaxBlockBytes), transferBytes*int(p.tip.Parameters.MaxBlockTransfers))
 }
 
+// AreBlocksFull reports whether a recent block was near the limits of the rules.
+func (p *Pool) AreBlocksFull() bool { return p.GetPeakBlockBytes() >= p.EstimateFullBlockBytes()*3/4 }
+
 // GetWindowBytes returns how much of the batches of sender, which is this node, may be unordered.
 // All disseminators together stay near half a block, and none can take another's equal share of that.
 func (p *Pool) GetWindowBytes(sender types.NodeID) int {

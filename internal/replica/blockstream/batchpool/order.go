@@ -1,8 +1,10 @@
 package batchpool
 
 import (
+	"cmp"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/fairqueue"
@@ -21,6 +23,8 @@ const (
 	sharedSmallBatchCount = 512
 	// stallSlots is the number of slots without a block after which a batch is part of a stall's backlog.
 	stallSlots = 4
+	// smallContentBytes is about 30 single transfers.
+	smallContentBytes = 4 << 10
 )
 
 // OpenBlock starts the current view's block on unfinalized ancestors with these results.
@@ -113,8 +117,17 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered 
 			ordered = append(ordered, batch)
 		}
 	}
+	if p.AreBlocksFull() {
+		slices.SortStableFunc(ordered, func(left, right *Batch) int { return CompareSizes(left.Batch.Batch, right.Batch.Batch) })
+	}
 	p.MarkOrdered(ordered)
 	return ordered
+}
+
+// CompareSizes puts small contents before the others. A full block skips its last transactions, which their
+// node then forwards again, and those should be a backlog's.
+func CompareSizes(left, right *ledger.Batch) int {
+	return cmp.Compare(min(len(left.Bytes)/smallContentBytes, 1), min(len(right.Bytes)/smallContentBytes, 1))
 }
 
 // isCountedAsSmall reports whether batch uses a part of sharedSmallBatchCount. The backlog of a stall

@@ -6,6 +6,7 @@ package batchpool
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -47,9 +48,9 @@ func (s batchState) usesWindow() bool { return s == stateUnordered || s == state
 type Batch struct {
 	broadcast.Batch
 	// IsReported says that a quorum has reported the batch at the end of an earlier view.
-	IsReported   bool
-	state        batchState
-	waitingSince time.Duration
+	IsReported              bool
+	state                   batchState
+	arrivedAt, waitingSince time.Duration
 	// arrivalHeight was the finalized height when the batch arrived.
 	arrivalHeight uint64
 	// isSubmitted says that the verifier has got the batch.
@@ -71,10 +72,11 @@ type Pool struct {
 	turn             schedule.Turn
 	tip              *ledger.Registry
 	// batches is in the order of arrival.
-	batches        []*Batch
-	batchesByKey   map[broadcast.Key]*Batch
-	unorderedBytes map[types.NodeID]int
-	lastArrivals   map[types.NodeID]time.Duration
+	batches             []*Batch
+	batchesByKey        map[broadcast.Key]*Batch
+	unorderedBytes      map[types.NodeID]int
+	totalUnorderedBytes atomic.Int64
+	lastArrivals        map[types.NodeID]time.Duration
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
 	openView      types.View
@@ -197,7 +199,7 @@ func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.K
 }
 
 func (p *Pool) addBatch(added broadcast.Batch) *Batch {
-	batch := &Batch{Batch: added, state: stateFinal, waitingSince: p.ctx.Elapsed(), arrivalHeight: p.tip.Height}
+	batch := &Batch{Batch: added, state: stateFinal, arrivedAt: p.ctx.Elapsed(), waitingSince: p.ctx.Elapsed(), arrivalHeight: p.tip.Height}
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)
@@ -212,9 +214,11 @@ func (p *Pool) setState(batch *Batch, state batchState) {
 	chargedBytes := batch.GetChargedBytes()
 	if batch.state.usesWindow() {
 		p.unorderedBytes[batch.Sender] -= chargedBytes
+		p.totalUnorderedBytes.Add(-int64(chargedBytes))
 	}
 	if batch.state = state; state.usesWindow() {
 		p.unorderedBytes[batch.Sender] += chargedBytes
+		p.totalUnorderedBytes.Add(int64(chargedBytes))
 	}
 }
 
@@ -266,6 +270,9 @@ func (p *Pool) FindLastArrival(sender types.NodeID) time.Duration { return p.las
 
 // CountUnorderedBytes returns how much of its window sender has used.
 func (p *Pool) CountUnorderedBytes(sender types.NodeID) int { return p.unorderedBytes[sender] }
+
+// GetUnorderedBytes returns the sum of CountUnorderedBytes for all senders. It is safe on any goroutine.
+func (p *Pool) GetUnorderedBytes() int { return int(p.totalUnorderedBytes.Load()) }
 
 // HandleFinalized releases the batches that the block has consumed or outlived.
 func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {

@@ -27,7 +27,7 @@ type verification struct {
 	unconcludedBytes int
 	waiters          []func()
 	isRunning        bool
-	// busySince is the elapsed time since which jobs have run back to back, or zero.
+	// busySince is the elapsed time since which jobs have run back to back and a batch of the current one has waited, or zero.
 	busySince atomic.Int64
 }
 
@@ -47,9 +47,9 @@ func (p *Pool) ConcludeVerification(done func()) {
 // CountUnverifiedBytes returns the size of the batches that wait for the verifier.
 func (p *Pool) CountUnverifiedBytes() int { return p.verification.queuedBytes }
 
-// GetBusyDuration returns for how long verification has not caught up with the arriving
-// batches. It is safe on any goroutine.
-func (p *Pool) GetBusyDuration() time.Duration {
+// GetVerificationDelay returns for how long the batches of the current job have waited for it and
+// for earlier jobs. It is safe on any goroutine.
+func (p *Pool) GetVerificationDelay() time.Duration {
 	if since := p.verification.busySince.Load(); since != 0 {
 		return p.ctx.Elapsed() - time.Duration(since)
 	}
@@ -83,8 +83,14 @@ func (p *Pool) verifyNext() {
 		v.busySince.Store(0)
 		return
 	}
-	v.busySince.CompareAndSwap(0, int64(p.ctx.Elapsed()))
-	contents := ListContents(v.takeJob(p.tuning.MaxVerifiedBytes))
+	job, waitingSince := v.takeJob(p.tuning.MaxVerifiedBytes), p.ctx.Elapsed()
+	for _, batch := range job {
+		waitingSince = min(waitingSince, batch.arrivedAt)
+	}
+	if !v.busySince.CompareAndSwap(0, int64(p.ctx.Elapsed())) {
+		v.busySince.Store(max(v.busySince.Load(), int64(waitingSince)))
+	}
+	contents := ListContents(job)
 	var waiters []func()
 	if len(v.urgent) == 0 {
 		waiters, v.waiters = v.waiters, nil

@@ -129,8 +129,8 @@ func (b *Broadcaster) encodeBatch(message batchMessage) item {
 	// At one site, small blocks cost more to decompress than to send.
 	isWorthwhile := b.peers.IsWideArea() || b.ctx.LastBlockBytes >= b.tuning.MinPeakBytes
 	if current := b.dictionaries.getCurrent(); current != nil && isWorthwhile && sizeBytes >= b.tuning.MinCompressedBytes {
-		if compressed := current.compressContent(&message); compressed != nil {
-			message.transactions = compressed
+		if compressed := current.compressContent(b.dictionaries.buffer, &message); compressed != nil {
+			message.transactions, b.dictionaries.buffer = compressed, compressed
 			return item{wire.KindCompressedBatch, codec.Encode(&message)}
 		}
 	}

@@ -66,10 +66,11 @@ func (d *dictionary) codeKey(c *codec.Coder, key *types.PublicKey) {
 }
 
 // compressContent returns the compressed form of message's bundles and transactions, or nil if it is no smaller.
-func (d *dictionary) compressContent(message *batchMessage) []byte {
+// It overwrites buffer, which may be nil.
+func (d *dictionary) compressContent(buffer []byte, message *batchMessage) []byte {
 	hasBundles, sizeBytes := len(message.bundles) > 0, message.countContentBytes()
 	id := d.selectID(hasBundles)
-	compressed := append(make([]byte, 0, sizeBytes), id[:]...)
+	compressed := append(slices.Grow(buffer[:0], sizeBytes), id[:]...)
 	if hasBundles {
 		compressed = codec.Append(compressed, &ledger.BundleList{Bundles: message.bundles, CodeKey: d.codeKey})
 	}
@@ -100,6 +101,8 @@ func (m *batchMessage) splitBundles(codeKey func(*codec.Coder, *types.PublicKey)
 type dictionaries struct {
 	recent [4]*dictionary
 	cache  compression.Cache
+	// buffer is reused for the compression of each own batch.
+	buffer []byte
 }
 
 func (d *dictionaries) addRegistry(registry *ledger.Registry) {

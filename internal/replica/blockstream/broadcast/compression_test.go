@@ -114,7 +114,7 @@ func TestCompressedAttestationTakes70Bytes(t *testing.T) {
 	bundle := testbundle.Sign(testKeys.GenesisHash, types.Hash{1}, signTestTransfer(), ledger.ScopeOwnMember, testKeys.TransportKeys[1])
 	measureBytes := func(bundleCount int) int {
 		message := &batchMessage{transactions: bytes.Repeat(signTestTransfer(), 100), bundles: slices.Repeat([]ledger.Bundle{bundle}, bundleCount)}
-		return len(known.getCurrent().compressContent(message))
+		return len(known.getCurrent().compressContent(nil, message))
 	}
 	if sizeBytes := measureBytes(2) - measureBytes(1); sizeBytes != 70 {
 		t.Errorf("a further bundle takes %d bytes, expected 70", sizeBytes)
