@@ -192,7 +192,11 @@ func (t *Transaction) Encode() ([]byte, error) {
 	}
 	format, itemCount := t.describeEnvelope()
 	const typicalEnvelopeBytes, typicalItemBytes = 128, 64
-	output := append(make([]byte, 0, typicalEnvelopeBytes+typicalItemBytes*itemCount), format)
+	capacity := typicalEnvelopeBytes + typicalItemBytes*itemCount
+	for index := range t.Transfers {
+		capacity += len(t.Transfers[index].Details)
+	}
+	output := append(make([]byte, 0, capacity), format)
 	output = appendShortText(append(output, t.Key[:]...), t.Member)
 	output = binary.BigEndian.AppendUint64(output, uint64(t.Expiry.UnixMilli()))
 	output = binary.BigEndian.AppendUint16(output, uint16(itemCount))

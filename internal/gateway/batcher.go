@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/types"
@@ -26,15 +28,22 @@ type batcher[Input, Output any] struct {
 
 	mutex sync.Mutex
 	open  *batch[Input, Output]
+	// finished has the batches that wait for their turn to answer, oldest first. isAnswering says that one has it.
+	finished    []*batch[Input, Output]
+	isAnswering bool
+	batchCount  uint64
 }
 
 type batch[Input, Output any] struct {
+	number uint64
 	inputs []Input
 	keys   map[string]bool
 	// outputs and err are set before done is closed.
 	outputs []Output
 	err     error
 	done    chan struct{}
+	// resumedCount counts the inputs whose goroutines have run since done was closed.
+	resumedCount atomic.Int64
 }
 
 // submitInput waits for the output of input. It ignores the end of its request, whose limits thus also bound the batches.
@@ -46,7 +55,8 @@ func (b *batcher[Input, Output]) submitInput(input Input) (Output, error) {
 	b.mutex.Lock()
 	current := b.open
 	if current == nil || len(current.inputs) == maxBatchSize || slices.ContainsFunc(keys, func(key string) bool { return current.keys[key] }) {
-		current = &batch[Input, Output]{keys: map[string]bool{}, done: make(chan struct{})}
+		b.batchCount++
+		current = &batch[Input, Output]{number: b.batchCount, keys: map[string]bool{}, done: make(chan struct{})}
 		b.open = current
 		time.AfterFunc(b.delay, func() { b.processBatch(current) })
 	}
@@ -56,7 +66,11 @@ func (b *batcher[Input, Output]) submitInput(input Input) (Output, error) {
 		current.keys[key] = true
 	}
 	b.mutex.Unlock()
-	<-current.done
+	if <-current.done; current.resumedCount.Add(1) == int64(len(current.inputs)) {
+		b.mutex.Lock()
+		b.answerOldest()
+		b.mutex.Unlock()
+	}
 	return current.outputs[index], current.err
 }
 
@@ -67,5 +81,19 @@ func (b *batcher[Input, Output]) processBatch(closed *batch[Input, Output]) {
 	}
 	b.mutex.Unlock()
 	closed.outputs, closed.err = b.process(closed.inputs)
-	close(closed.done)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(b.finished, closed, func(left, right *batch[Input, Output]) int { return cmp.Compare(left.number, right.number) })
+	if b.finished = slices.Insert(b.finished, index, closed); !b.isAnswering {
+		b.answerOldest()
+	}
+}
+
+// answerOldest resumes the requests of one finished batch. A block finishes thousands of requests at once, and in
+// this order the time to answer them adds to the shortest waits. It requires the mutex.
+func (b *batcher[Input, Output]) answerOldest() {
+	if b.isAnswering = len(b.finished) > 0; b.isAnswering {
+		close(b.finished[0].done)
+		b.finished = slices.Delete(b.finished, 0, 1)
+	}
 }

@@ -56,6 +56,9 @@ type Config struct {
 	// InstantTimeout is the time from the AccptncDtTm of an instant payment to the deadline of its hold.
 	InstantTimeout time.Duration
 
+	// OwnsProcess lets the gateway schedule the collections of garbage.
+	OwnsProcess bool
+
 	Token  string
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -70,12 +73,15 @@ type Gateway struct {
 	runConfig   run.Config
 	fileOptions payment.Options
 	signer      *monitoredSigner
-	metrics     *metrics
+	metrics     *gatewayMetrics
 
 	registry atomic.Pointer[registry]
 	payments batcher[*payment.File, run.Result]
 	lookups  batcher[paymentName, run.Result]
-	searches *limiter.Limiter
+	workers  *workerPool
+	// collections is nil unless Config.OwnsProcess is set.
+	collections *collectionScheduler
+	searches    *limiter.Limiter
 	// namesByCursor caches the payments of delivered events, which the hub's answers cite.
 	namesByCursor *lru.Cache[string, deliveredPayment]
 
@@ -112,6 +118,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.lookups = batcher[paymentName, run.Result]{delay: lookupBatchDelay, process: g.lookUpBatch}
 	g.namesByCursor, _ = lru.New[string, deliveredPayment](maxCachedNames) // Only a size below 1 fails.
 	g.searches = limiter.New("searches for references", maxBulkReads, maxQueuedReads, config.Timeout)
+	if g.workers = newWorkerPool(g.lifetime); config.OwnsProcess {
+		g.collections = newCollectionScheduler(config.Genesis.SlotDuration())
+	}
 	g.metrics = newMetrics(g)
 	g.front = api.NewFront(api.FrontConfig{
 		Title: "Marrow gateway", Logger: config.Logger, Token: config.Token, TLS: config.TLS, ReportProblem: g.reportProblem,
@@ -129,6 +138,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer g.endLifetime()
+	g.workers.startWorkers(&background)
 	background.Go(func() { g.followRegistry(g.lifetime) })
 	defer context.AfterFunc(ctx, func() {
 		g.isDraining.Store(true)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/rand"
@@ -12,6 +13,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -166,5 +169,19 @@ func TestOpenAPIDocumentHasTheOperations(t *testing.T) {
 		requireAnswer(http.StatusOK, `"PaymentRequest"`, `"InboxEvent"`, `"application/xml"`, `"closing_proven"`))
 	if count := len(document.Paths["/v1/payments/{member}/{id}/return"]["post"].Parameters); count != 3 {
 		t.Errorf("a return has %d parameters, expected member, id and receipt", count)
+	}
+}
+
+func TestAlertRulesHaveTheirSeriesAndTheirRemedies(t *testing.T) {
+	served := startNetwork(t).startGateway(0).getPath("/metrics")
+	rules, manual := testnet.Must(os.ReadFile("../../deploy/gateway-alerts.yml")), testnet.Must(os.ReadFile("../../docs/gateway-operations.md"))
+	selectors := regexp.MustCompile(`marrow_\w+(\{[^}]*\})?`).FindAll(rules, -1)
+	for _, selector := range selectors {
+		served.requireAnswer(http.StatusOK, "\n"+string(selector)+" ")
+	}
+	for _, name := range regexp.MustCompile(`MarrowGateway\w+`).FindAll(rules, -1) {
+		if len(selectors) == 0 || !bytes.Contains(manual, name) {
+			t.Errorf("the rules have %d selectors, or the manual lacks the alert %s", len(selectors), name)
+		}
 	}
 }

@@ -23,7 +23,9 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 	}
 	fileOptions := g.fileOptions
 	fileOptions.Now = time.Now()
-	file, refusal := payment.ParseMessage(content, fileOptions)
+	var file *payment.File
+	var refusal error
+	g.workers.runJob(len(content), func() { file, refusal = payment.ParseMessage(content, fileOptions) })
 	if file == nil {
 		return markInvalid(refusal)
 	}
@@ -34,9 +36,14 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 	if refusal == nil {
 		results, refusal = g.settleFile(ctx, file)
 	}
+	if refusal != nil && g.canVoidMessage(ctx, file) {
+		g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()
+		results, refusal = g.voidMessage(ctx, file, refusal)
+	}
 	if refusal != nil {
 		return g.refuseMessage(ctx, w, file, refusal)
 	}
+	g.explainVoidConflicts(file, results)
 	if options.waitsForFinal {
 		g.waitForFinalResults(ctx, results)
 	}
@@ -71,7 +78,7 @@ func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) error {
 		}
 		// A hub's clock that is ahead must not reserve the amount for longer.
 		deadline := min(types.NewDeadline(acceptedAt), types.NewDeadline(now)) + types.Deadline(g.config.InstantTimeout.Milliseconds())
-		transfer.Kind, transfer.Deadline = types.ItemHold, max(deadline, 1)
+		transfer.Kind, transfer.Deadline = types.ItemHold, max(deadline, voidDeadline+1)
 	}
 	return nil
 }
@@ -79,21 +86,10 @@ func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) error {
 // convertResult returns result as a status report has it.
 func convertResult(result *run.Result) iso20022.Result {
 	converted := result.ConvertForReport()
-	if receipt := result.Receipt; result.Status == types.StatusTimedOut && receipt.Kind == types.ItemHold && receipt.FirstHeight == 0 {
+	if receipt := result.Receipt; isVoid(receipt) {
+		converted.Status, converted.Reason = types.StatusRejected, cmp.Or(converted.Reason, reasonRefused)
+	} else if result.Status == types.StatusTimedOut && receipt.Kind == types.ItemHold && receipt.FirstHeight == 0 {
 		converted.ReasonCode = iso20022.ReasonTooLate
 	}
 	return converted
-}
-
-// refuseMessage answers a message of which this request has sent nothing.
-func (g *Gateway) refuseMessage(ctx context.Context, w http.ResponseWriter, file *payment.File, cause error) error {
-	r := run.Run{Config: g.runConfig, File: file}
-	result, err := r.BuildGroupResult(ctx, cause)
-	if err != nil {
-		result = iso20022.Result{Status: types.StatusPending, Reason: fmt.Sprintf("%v; an earlier message may have paid it: %v", cause, err)}
-	}
-	g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()
-	return writeDocument(w, http.StatusUnprocessableEntity, mediaTypeXML, func(output io.Writer) error {
-		return file.Message.WriteGroupStatus(output, result)
-	})
 }

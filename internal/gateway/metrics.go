@@ -17,8 +17,8 @@ import (
 
 const metricPrefix = "marrow_gateway_"
 
-// metrics has no label with a value that a client chooses.
-type metrics struct {
+// gatewayMetrics has no label with a value that a client chooses.
+type gatewayMetrics struct {
 	handler                                   http.Handler
 	requests, problems, outcomes, inboxEvents *prometheus.CounterVec
 	waitSeconds, batchSize                    prometheus.Histogram
@@ -26,7 +26,7 @@ type metrics struct {
 	pendingRequests                           prometheus.Gauge
 }
 
-func newMetrics(g *Gateway) *metrics {
+func newMetrics(g *Gateway) *gatewayMetrics {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registry))
@@ -39,13 +39,13 @@ func newMetrics(g *Gateway) *metrics {
 		}
 		return 1
 	})
-	addGauge("certificate_validity_seconds", "Time until the served certificate expires.", func() float64 {
+	addGauge("certificate_remaining_seconds", "Time until the served certificate expires.", func() float64 {
 		return api.MeasureCertificateValidity(g.config.TLS)
 	})
 	newCounter := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 	}
-	m := &metrics{
+	m := &gatewayMetrics{
 		handler:     promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
 		requests:    newCounter("requests_total", "Requests that have passed the limits.", "operation"),
 		problems:    newCounter("problems_total", "Refused requests.", "code"),
@@ -66,17 +66,18 @@ func newMetrics(g *Gateway) *metrics {
 	// An alert on the increase of a counter misses the first sample of a new series.
 	m.outcomes.WithLabelValues(string(types.StatusUnknown))
 	m.problems.WithLabelValues(string(client.CodeOverloaded))
+	m.problems.WithLabelValues(string(client.CodeNotReady))
 	return m
 }
 
-func (m *metrics) countOutcomes(results ...run.Result) {
+func (m *gatewayMetrics) countOutcomes(results ...run.Result) {
 	for index := range results {
 		m.outcomes.WithLabelValues(string(results[index].Status)).Inc()
 	}
 }
 
 // observeWait counts a request as pending until the result is called.
-func (m *metrics) observeWait() (finish func()) {
+func (m *gatewayMetrics) observeWait() (finish func()) {
 	startedAt := time.Now()
 	m.pendingRequests.Inc()
 	return func() {

@@ -36,7 +36,10 @@ func (g *Gateway) handleSubmission(ctx context.Context, w http.ResponseWriter, r
 	case content[0] == '{' || content[0] == '[':
 		return g.payJSON(ctx, w, content, options)
 	}
-	return g.handleMessage(ctx, w, r.Content, options)
+	// The body is garbage once it is parsed, and the request may wait for seconds.
+	content := r.Content
+	r.Content = nil
+	return g.handleMessage(ctx, w, content, options)
 }
 
 func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []byte, options answerOptions) error {
@@ -123,6 +126,9 @@ func (g *Gateway) describeResult(ctx context.Context, name paymentName, result r
 	status.ID, status.From, status.To, status.Amount, status.Memo = receipt.ID, receipt.From, receipt.To, receipt.Amount, receipt.Memo
 	status.ReasonCode, status.Deadline = receipt.ReasonCode, convertDeadline(receipt.Deadline)
 	status.Height, status.BlockTime = receipt.Height, receipt.BlockTime
+	if isVoid(receipt) {
+		status.Detail = "a gateway could not pay its message, and has used up the ID"
+	}
 	if options.hasReceipt {
 		// The outcome is verified, so a failure to complete its receipt must not hide it.
 		complete := *receipt
@@ -144,12 +150,15 @@ func (g *Gateway) writeStatus(ctx context.Context, w http.ResponseWriter, name p
 	return writeJSON(w, selectHTTPStatus(result), status)
 }
 
-// selectHTTPStatus returns 202 if the hub must repeat its request to learn an outcome.
+// selectHTTPStatus returns 202 if the hub must repeat its request to learn an outcome, and 409 if no repeat gives one.
 func selectHTTPStatus(results ...run.Result) int {
+	status := http.StatusOK
 	for index := range results {
-		if results[index].Reason == reasonOutcomeUnknown {
+		if result := &results[index]; result.Reason == reasonOutcomeUnknown {
 			return http.StatusAccepted
+		} else if (result.Status == run.StatusRefused && !result.IsDuplicate) || result.Reason == run.ReasonPruned {
+			status = http.StatusConflict
 		}
 	}
-	return http.StatusOK
+	return status
 }

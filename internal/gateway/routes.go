@@ -28,7 +28,7 @@ const (
 	maxSubmissionBytes = 128 << 20
 	maxLookups         = 4096
 	maxInboxReaders    = 64
-	// maxBulkReads counts statements, balances and searches, each of which downloads proofs of the state or of many blocks.
+	// maxBulkReads applies to each of statements, balances and searches, which download proofs of the state or of many blocks.
 	maxBulkReads   = 4
 	maxQueuedReads = 256
 	maxScrapes     = 8
@@ -38,7 +38,7 @@ type handler = func(http.ResponseWriter, *api.Request) error
 
 func (g *Gateway) registerRoutes() {
 	submissions, lookups := api.NewLimit("payments", maxSubmissions, 0, maxSubmissionBytes), api.NewLimit("lookups", maxLookups, 0, 0)
-	bulkReads, statusType := api.NewLimit("statements and balances", maxBulkReads, maxQueuedReads, 0), reflect.TypeFor[PaymentStatus]()
+	statusType := reflect.TypeFor[PaymentStatus]()
 	const receiptUsage, waitUsage = "false omits the receipt", "final also waits for the end of a hold or a queued payment"
 	const periodUsage = "An RFC 3339 time, or a date for the start of that day"
 	g.addOperation(api.Operation{
@@ -77,12 +77,14 @@ func (g *Gateway) registerRoutes() {
 		},
 	})
 	g.addOperation(api.Operation{
-		ID: "get-balances", Method: http.MethodGet, Path: "/v1/balances", Limit: bulkReads, Handle: g.handleBalances,
+		ID: "get-balances", Method: http.MethodGet, Path: "/v1/balances", Limit: api.NewLimit("balances", maxBulkReads, maxQueuedReads, 0),
+		Handle:  g.handleBalances,
 		Summary: "The member's balances", ResponseType: reflect.TypeFor[BalanceList](), ReturnsXML: true,
 		Parameters: map[string]string{"account": accountUsage, "format": "camt.052 returns a report without entries"},
 	})
 	g.addOperation(api.Operation{
-		ID: "get-statement", Method: http.MethodGet, Path: "/v1/statement", Limit: bulkReads, Handle: g.handleStatement,
+		ID: "get-statement", Method: http.MethodGet, Path: "/v1/statement", Limit: api.NewLimit("statements", maxBulkReads, maxQueuedReads, 0),
+		Handle:  g.handleStatement,
 		Summary: "The opening balance, entries and closing balance of a period", ResponseType: reflect.TypeFor[Statement](), ReturnsXML: true,
 		Parameters: map[string]string{
 			"account": accountUsage, "format": "json, camt.052, camt.053 or camt.054",

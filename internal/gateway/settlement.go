@@ -36,6 +36,7 @@ func (g *Gateway) settleBatch(files []*payment.File) ([]run.Result, error) {
 	g.metrics.batchSize.Observe(float64(len(files)))
 	r := run.Run{Config: g.runConfig, File: payment.NewSignedFile(transfers, legacyPayments)}
 	err := r.SettleBatch(ctx, g.signer)
+	g.collections.recordActivity()
 	return r.Results, err
 }
 

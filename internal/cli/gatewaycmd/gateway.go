@@ -84,7 +84,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context, a *app.App) error {
 	}
 	defer connection.Close()
 	config := gateway.Config{
-		Client: connection.Client, Genesis: connection.Config.Genesis, Logger: logger,
+		Client: connection.Client, Genesis: connection.Config.Genesis, Logger: logger, OwnsProcess: true,
 		TimeZone: a.TimeZone, Timeout: a.Timeout, InstantTimeout: f.instantTimeout,
 	}
 	if err := cmp.Or(f.loadAccess(&config), f.loadPaymentSettings(&config)); err != nil {

@@ -105,7 +105,7 @@ func (b *meteredBody) readAll(declaredBytes int64) ([]byte, error) {
 	if b.exchange.request.ProtoMajor == 2 {
 		defer time.AfterFunc(readTimeout, b.exchange.expireRead).Stop()
 	}
-	if 0 <= declaredBytes && declaredBytes <= maxUnchargedBytes {
+	if 0 <= declaredBytes && declaredBytes <= max(maxUnchargedBytes, b.policy.smallBodyBytes) {
 		// The limit on concurrent requests bounds small bodies, so large ones cannot displace them.
 		b.exchange.chargeBody(declaredBytes)
 		body := make([]byte, declaredBytes)

@@ -23,7 +23,9 @@ type Limit struct{ policy policy }
 
 // NewLimit returns a limit of requestCount requests, behind which queuedCount may wait briefly. name appears in its errors.
 func NewLimit(name string, requestCount, queuedCount int, maxBodyBytes int64) *Limit {
-	return &Limit{policy{limiter: limiter.New(name, requestCount, queuedCount, maxReadQueueDelay), maxBodyBytes: maxBodyBytes}}
+	const typicalMessageBytes = 4 << 10
+	permits := limiter.New(name, requestCount, queuedCount, maxReadQueueDelay)
+	return &Limit{policy{limiter: permits, maxBodyBytes: maxBodyBytes, smallBodyBytes: typicalMessageBytes}}
 }
 
 // Operation is a route of a Front that is not a node's.

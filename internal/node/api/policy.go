@@ -53,6 +53,8 @@ type policy struct {
 	paceAnswer func(ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error)
 	// maxBodyBytes replaces maxBodyBytesPerPolicy if it is larger.
 	maxBodyBytes int64
+	// smallBodyBytes replaces maxUnchargedBytes if it is larger.
+	smallBodyBytes int64
 	// bodyBytes and bodyCount describe the large bodies of the requests in progress.
 	bodyBytes, bodyCount atomic.Int64
 	// chargedBodies is the stallMonitor's index of those that are arriving.

@@ -105,7 +105,11 @@ type elementReader struct {
 func parseElements(data []byte, stopsAtDocument bool, read func(*elementReader) error) error {
 	s := scannerPool.Get().(*scanner)
 	defer scannerPool.Put(s)
-	if len(data) > maxScannedBytes || !s.scanDocument(string(data), stopsAtDocument) {
+	// A scan copies its input, and the start tag is usually in a short prefix.
+	const typicalPrefixBytes = 256
+	isScanned := stopsAtDocument && len(data) > typicalPrefixBytes && s.scanDocument(string(data[:typicalPrefixBytes]), true) &&
+		s.tokens[len(s.tokens)-1].text == documentElement
+	if !isScanned && (len(data) > maxScannedBytes || !s.scanDocument(string(data), stopsAtDocument)) {
 		return readElements(newTokenDecoder(bytes.NewReader(data)).decodeToken, read)
 	}
 	index := -1
