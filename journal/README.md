@@ -86,6 +86,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Restored founders that nobody dialed forked the ledger](restored-founders-without-a-dial.md)
 - [Retries under overload](retry-storms.md)
 - [Returning a payment](returns.md)
+- [Commands for holds and queues](open-payment-commands.md)
 - [Secondary IDs, and items with kinds](secondary-ids.md)
 - [Ed25519 verification](signature-verification.md)
 - [The simulator](simulator.md)

@@ -17,7 +17,7 @@ and both statements must cite the original.
 
 The sequence is the one that full returns already used for attempts after a rejection. So a full return of an earlier release is counted, and an earlier release that meets
 a partial return gets `id_conflict`. A node that hides a receipt only makes the signer take a used ID.
-The cost is one return per payment and block: 12 concurrent returns of one payment take 12 blocks. Returns of different payments are independent.
+The cost is one return per payment and block: of 30 concurrent commands that each returned 4 of a payment of 100, 25 settled and 5 were refused, in 52 s with 2 s slots. Returns of different payments are independent.
 
 ## Naming a partial return
 

@@ -21,7 +21,8 @@ func TestHoldsAndQueuesPage(t *testing.T) {
 	output := w.runScript(append(blocks, w.readShellBlocks("holds-and-queues.md", basePort)...)...)
 	w.requireSubstrings(strings.Join(strings.Fields(output), " "),
 		"reserved at height", "Holds have reserved 40.00 of it", "1 open as of", "rejected (rejected_by_payee AC04)",
-		`Valid receipt for ID "order-7"`, "queued at height", "canceled at height", "Queued: 2", "Settled: 2 of 2 rows")
+		`Valid receipt for ID "order-7"`, "queued at height", "canceled at height", "Queued: 2", "Settled: 2 of 2 rows",
+		"2 of 2 payments are settled")
 }
 
 // TestQueuedFilesGiveThePublishedResultOfProjectUbin pays each bank's file from a new account with its opening balance.

@@ -253,8 +253,38 @@ func TestAcceptWithAKeyForOtherAccountsLeavesTheHoldOpen(t *testing.T) {
 	f.runCommand(app.ExitSuccess, "member keys --from-accounts 1 --add-payment-key "+key.PublicKey().String()+f.payeeFlag)
 	f.openPayment("order", "--amount 10 --hold 10m")
 	f.requireOutput(app.ExitOpenPayment, "accept member-0 order --key "+f.writeKey(key), "is still reserved")
+	f.runCommand(app.ExitOpenPayment, "accept member-0 --ids-file "+f.writeFile([]byte("order"))+" --key "+f.writeKey(key))
 	f.runCommand(app.ExitSuccess, "accept member-0 order"+f.payeeFlag)
 	f.requirePaidAmount(10_00)
+}
+
+func TestFileOfIDsEndsEachOpenPayment(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	for _, id := range []string{"first", "second", "rejected"} {
+		f.openPayment(id, "--amount 10 --hold 10m")
+	}
+	f.openPayment("loan", "--queue 10m --amount "+unfundedAmount)
+	f.runCommand(app.ExitSuccess, "reject member-0 rejected --reason AC04"+f.payeeFlag)
+	for _, step := range []struct {
+		ids          string
+		expectedCode int
+		expectedText string
+		paidAmount   uint64
+	}{
+		{"first\nloan", app.ExitFailure, "is not a hold", 0},
+		{"first\nabsent", app.ExitUnknownOutcome, "1 of 2 payments are settled", 10_00},
+		{"first\nsecond\nrejected", app.ExitFailure, "rejected_by_payee AC04", 20_00},
+		{"\uFEFFfirst\r\n\r\nsecond\r\nfirst\r\n", app.ExitSuccess, "2 of 2 payments are settled", 20_00},
+		{"", app.ExitSuccess, "0 of 0", 20_00},
+	} {
+		f.requireOutput(step.expectedCode, "accept member-0 --ids-file "+f.writeFile([]byte(step.ids))+f.payeeFlag, step.expectedText)
+		f.requirePaidAmount(step.paidAmount)
+	}
+	idsFlag := " --ids-file " + f.writeFile([]byte("loan\n"))
+	for _, commandLine := range []string{"accept first", "accept member-0 first" + idsFlag, "cancel"} {
+		f.runCommand(app.ExitUsage, commandLine+f.payeeFlag)
+	}
+	f.requireOutput(app.ExitSuccess, "cancel --json"+idsFlag+f.payerFlag, `"ended_count": 1`)
 }
 
 func TestResolutionsAreSignedOffline(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
@@ -20,6 +21,7 @@ type resolution struct {
 	client.ResolutionRequest
 	app        *app.App
 	submission submit.Submission
+	idsPath    string
 	// paymentKind is the kind of the payments that the command ends, and outcome their later outcome.
 	paymentKind types.ItemKind
 	outcome     types.Outcome
@@ -27,12 +29,12 @@ type resolution struct {
 
 func NewAcceptCommand(a *app.App) *cobra.Command {
 	r := &resolution{app: a, paymentKind: types.ItemHold, outcome: types.OutcomeSettled}
-	return r.newCommand(types.ItemAccept, "accept MEMBER ID --key FILE", "Settle the hold that MEMBER has made for you under ID")
+	return r.newCommand(types.ItemAccept, "accept MEMBER [ID] --key FILE", "Settle the hold that MEMBER has made for you under ID")
 }
 
 func NewRejectCommand(a *app.App) *cobra.Command {
 	r := &resolution{app: a, paymentKind: types.ItemHold, outcome: types.OutcomeRejectedByPayee}
-	command := r.newCommand(types.ItemReject, "reject MEMBER ID --key FILE --reason CODE", "Release the hold that MEMBER has made for you under ID")
+	command := r.newCommand(types.ItemReject, "reject MEMBER [ID] --key FILE --reason CODE", "Release the hold that MEMBER has made for you under ID")
 	addReasonFlag(command, &r.Reason)
 	app.RequireFlags(command, "reason")
 	return command
@@ -40,7 +42,7 @@ func NewRejectCommand(a *app.App) *cobra.Command {
 
 func NewCancelCommand(a *app.App) *cobra.Command {
 	r := &resolution{app: a, paymentKind: types.ItemQueued, outcome: types.OutcomeCanceled}
-	return r.newCommand(types.ItemCancel, "cancel [MEMBER] ID --key FILE", "Remove your payment with ID from its queue")
+	return r.newCommand(types.ItemCancel, "cancel [MEMBER] [ID] --key FILE", "Remove your payment with ID from its queue")
 }
 
 func (r *resolution) newCommand(kind types.ItemKind, usage, summary string) *cobra.Command {
@@ -48,27 +50,48 @@ func (r *resolution) newCommand(kind types.ItemKind, usage, summary string) *cob
 	r.submission = submit.Submission{Build: r.buildOffline, RunOnline: r.runOnline}
 	var signOrSubmit func(context.Context) error
 	command := r.app.NewCommand(usage, summary, func(ctx context.Context, arguments []string) error {
-		r.PaymentID = arguments[len(arguments)-1]
-		err := types.ValidateID(r.PaymentID)
-		if len(arguments) > 1 {
-			r.Payer, err = arguments[0], errors.Join(types.ValidateMemberName(arguments[0]), err)
-		}
-		if err != nil {
+		if err := r.parseArguments(arguments); err != nil {
 			return app.WithExitCode(app.ExitUsage, err)
 		}
 		return signOrSubmit(ctx)
 	})
 	submit.AddKeyFlag(command, &r.submission.KeyPath)
 	signOrSubmit = submit.AddSignOnlyFlags(r.app, command, &r.submission, "member")
+	command.Flags().StringVar(&r.idsPath, "ids-file", "", "`FILE` with one ID per line, in place of ID")
+	command.MarkFlagsMutuallyExclusive("ids-file", "sign-only")
+	command.MarkFlagsMutuallyExclusive("ids-file", "receipt")
 	return command
 }
 
-// buildOffline uses the random id, since it cannot look up which derived IDs are used. The ledger ends a payment only once.
+func (r *resolution) parseArguments(arguments []string) (err error) {
+	memberArguments := arguments
+	if r.idsPath == "" && len(arguments) > 0 {
+		memberArguments, r.PaymentID = arguments[:len(arguments)-1], arguments[len(arguments)-1]
+		err = types.ValidateID(r.PaymentID)
+	}
+	lacksMember := len(memberArguments) == 0 && r.Kind != types.ItemCancel
+	if lacksMember || len(memberArguments) > 1 || (r.PaymentID == "" && r.idsPath == "") {
+		return fmt.Errorf("got arguments %q, expected the paying MEMBER, and either ID or --ids-file", arguments)
+	} else if len(memberArguments) == 0 {
+		return err
+	}
+	r.Payer = memberArguments[0]
+	return errors.Join(types.ValidateMemberName(r.Payer), err)
+}
+
+// buildItem takes a random id in place of a derived one, which needs a lookup. The ledger ends a payment only once.
+func (r *resolution) buildItem(paymentID, id string) (types.Transfer, error) {
+	request := r.ResolutionRequest
+	request.PaymentID = paymentID
+	item, err := request.BuildItem(1)
+	item.ID = id
+	return item, app.WithExitCode(app.ExitUsage, err)
+}
+
 func (r *resolution) buildOffline(_ *types.Genesis, member *client.Member, id string) (*types.Transaction, error) {
 	r.Member, r.Payer = member.Name, cmp.Or(r.Payer, member.Name)
-	item, err := r.BuildItem(1)
-	item.ID = id
-	return &types.Transaction{Transfers: []types.Transfer{item}}, app.WithExitCode(app.ExitUsage, err)
+	item, err := r.buildItem(r.PaymentID, id)
+	return &types.Transaction{Transfers: []types.Transfer{item}}, err
 }
 
 func (r *resolution) runOnline(ctx context.Context) error {
@@ -79,7 +102,19 @@ func (r *resolution) runOnline(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayment(ctx, c, key) })
+	if r.idsPath == "" {
+		return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayment(ctx, c, key) })
+	}
+	ids, err := readIDsFile(r.idsPath)
+	if err != nil {
+		return err
+	}
+	return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayments(ctx, c, key, ids) })
+}
+
+func markUnfinishedResolution(cause error) error {
+	return app.WithExitCode(app.ExitUnknownOutcome,
+		fmt.Errorf("the outcome is not known yet: %w\nRepeat the command, which applies nothing twice", cause))
 }
 
 // resolvePayment reports the payment's receipt, and succeeds if that has r.outcome.
@@ -97,8 +132,7 @@ func (r *resolution) resolvePayment(ctx context.Context, c *app.Connection, key 
 	if result.IsRepeat = r.hasOutcome(payment); payment.Status.IsOpen() {
 		var refusal string
 		if payment, refusal, err = r.sendResolution(ctx, c, key, payment); err != nil {
-			return app.WithExitCode(app.ExitUnknownOutcome,
-				fmt.Errorf("the outcome is not known yet: %w\nRepeat the command, which applies nothing twice", err))
+			return markUnfinishedResolution(err)
 		} else if payment.Status.IsOpen() {
 			verdict = app.WithExitCode(app.ExitOpenPayment,
 				fmt.Errorf("the %v was rejected as %s, and the payment is still %s", r.Kind, submit.DescribeReason(refusal), payment.Status))
@@ -115,32 +149,62 @@ func (r *resolution) hasOutcome(payment *types.Receipt) bool {
 	return payment.Status == r.outcome.Status() && payment.Reason == r.outcome.Reason()
 }
 
+func (r *resolution) identifySigner(ctx context.Context, c *app.Connection, key types.Signer) error {
+	member, _, err := submit.IdentifyMember(ctx, c, key.PublicKey())
+	if err == nil {
+		r.Member, r.Payer = member.Name, cmp.Or(r.Payer, member.Name)
+	}
+	return err
+}
+
 // findPayment returns the latest receipt of a payment that key may end, and completes the request.
 func (r *resolution) findPayment(ctx context.Context, c *app.Connection, key types.Signer) (*types.Receipt, error) {
-	member, _, err := submit.IdentifyMember(ctx, c, key.PublicKey())
-	if err != nil {
+	if err := r.identifySigner(ctx, c, key); err != nil {
 		return nil, err
 	}
-	r.Member, r.Payer = member.Name, cmp.Or(r.Payer, member.Name)
-	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: r.Payer, IDs: []string{r.PaymentID}})
+	lookups, err := r.lookUpPayments(ctx, c, []string{r.PaymentID})
 	if err != nil {
 		return nil, err
-	}
-	switch payment := lookups[0].Receipt; {
-	case payment == nil:
+	} else if lookups[0].Receipt == nil {
 		return nil, submit.UnprovenStatusError{Cause: fmt.Errorf("ID %q of the paying member %q is %s", r.PaymentID, r.Payer, lookups[0].Status)}
-	case payment.Kind != r.paymentKind:
-		return nil, client.NewProblem(client.CodeInvalidRequest, "ID %q of member %q is not a %v: it is %s, as %s",
-			r.PaymentID, r.Payer, r.paymentKind, payment.Status, run.DescribeContent(payment))
-	case r.paymentKind == types.ItemHold && payment.To.Member != r.Member:
-		return nil, client.NewProblem(client.CodeInvalidRequest,
-			"only the payee can %v a hold: it is for %v, but --key signs for member %q", r.Kind, payment.To, r.Member)
-	case r.paymentKind == types.ItemQueued && r.Payer != r.Member:
-		return nil, client.NewProblem(client.CodeInvalidRequest, "only the payer can cancel a payment, but --key signs for member %q", r.Member)
-	default:
-		r.PaymentID = payment.ID
-		return payment, nil
 	}
+	r.PaymentID = lookups[0].Receipt.ID
+	return lookups[0].Receipt, nil
+}
+
+// lookUpPayments fails if a receipt shows that the signer cannot end the payment with one of ids.
+func (r *resolution) lookUpPayments(ctx context.Context, c *app.Connection, ids []string) ([]client.Lookup, error) {
+	const maxConcurrentLookups = 8
+	lookups := make([]client.Lookup, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for start := 0; start < len(ids); start += client.MaxIDsPerLookup {
+		group.Go(func() error {
+			page, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: r.Payer, IDs: ids[start:min(start+client.MaxIDsPerLookup, len(ids))]})
+			c.ResetTimeout()
+			copy(lookups[start:], page)
+			for index := 0; index < len(page) && err == nil; index++ {
+				err = r.checkPayment(&page[index])
+			}
+			return err
+		})
+	}
+	return lookups, group.Wait()
+}
+
+func (r *resolution) checkPayment(lookup *client.Lookup) error {
+	switch payment := lookup.Receipt; {
+	case payment == nil:
+	case payment.Kind != r.paymentKind:
+		return client.NewProblem(client.CodeInvalidRequest, "ID %q of member %q is not a %v: it is %s, as %s",
+			lookup.ID, r.Payer, r.paymentKind, payment.Status, run.DescribeContent(payment))
+	case r.paymentKind == types.ItemHold && payment.To.Member != r.Member:
+		return client.NewProblem(client.CodeInvalidRequest,
+			"only the payee can %v a hold: %q is for %v, but --key signs for member %q", r.Kind, lookup.ID, payment.To, r.Member)
+	case r.paymentKind == types.ItemQueued && r.Payer != r.Member:
+		return client.NewProblem(client.CodeInvalidRequest, "only the payer can cancel a payment, but --key signs for member %q", r.Member)
+	}
+	return nil
 }
 
 // sendResolution returns the latest receipt of the open payment, and the reason for a rejection of the resolution.
