@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	marrownode "marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -33,6 +34,8 @@ const (
 	// Instance firstColdHost+i is a copy of instance i, and runs only during the fault second-hosts.
 	firstColdHost, coldHostCount = 9, 3
 	instanceCount                = firstColdHost + coldHostCount
+
+	portCount = 250
 
 	observerID types.NodeID = 1_000_000
 )
@@ -126,6 +129,7 @@ func buildEnvironment() []string {
 }
 
 func startCluster() {
+	must(0, devnet.ProbePorts(*basePort, portCount))
 	program := getMarrowPath()
 	if *previousRelease != "" {
 		program = filepath.Join(*previousRelease, "marrow")
@@ -164,7 +168,7 @@ func startCluster() {
 		must(0, errors.Join(os.MkdirAll(getDigestStore(node), 0o700), os.MkdirAll(getArchiveDirectory(node), 0o700)))
 		instances[node].usesPreviousRelease.Store(*previousRelease != "" && node < firstColdHost)
 		for peer := range instanceCount {
-			go serveProxy(must(net.Listen("tcp", getProxyAddress(node, peer))), node, peer)
+			go serveProxy(getProxyAddress(node, peer), getPeerAddress(peer), &isBlocked[node][peer], &isBlocked[peer][node])
 		}
 	}
 	for node := range observerInstance {
@@ -241,7 +245,8 @@ func writeConfig(node int) {
 	must(0, os.WriteFile(filepath.Join(getHome(node), "config.toml"), []byte(config), 0o600))
 }
 
-func serveProxy(listener net.Listener, from, to int) {
+func serveProxy(address, targetAddress string, isRequestBlocked, isResponseBlocked *atomic.Bool) {
+	listener := must(net.Listen("tcp", address))
 	copyBytes := func(source, target net.Conn, blocked *atomic.Bool) {
 		defer source.Close()
 		defer target.Close()
@@ -257,13 +262,13 @@ func serveProxy(listener net.Listener, from, to int) {
 	}
 	for {
 		client := must(listener.Accept())
-		server, err := net.Dial("tcp", getPeerAddress(to))
+		server, err := net.Dial("tcp", targetAddress)
 		if err != nil {
 			client.Close()
 			continue
 		}
-		go copyBytes(client, server, &isBlocked[from][to])
-		go copyBytes(server, client, &isBlocked[to][from])
+		go copyBytes(client, server, isRequestBlocked)
+		go copyBytes(server, client, isResponseBlocked)
 	}
 }
 
@@ -329,6 +334,7 @@ func killAllNodes() {
 }
 
 func stopCluster() {
+	stopGateways()
 	killAllNodes()
 	for node := range instanceCount {
 		clearTmpfs(node)

@@ -30,6 +30,7 @@ var faultKinds = map[string]faultKind{
 	"isolate":     {inject: isolateNode},
 	"one-way":     {inject: blockOneDirection},
 	"split":       {inject: func(_ int, hold time.Duration) { splitNetwork(-1, hold) }},
+	"halt":        {inject: haltNetwork},
 	"bridge":      {inject: splitNetwork},
 	"misbehave":   {inject: misbehave, needsVersion5: true},
 	"write-error": {inject: failWrites},
@@ -244,6 +245,11 @@ func blockLinks(hold time.Duration, isCut func(from, to int) bool) {
 	setBlockedLinks(isCut)
 	time.Sleep(hold)
 	setBlockedLinks(nil)
+}
+
+// haltNetwork cuts every link until most open payments are past their deadlines.
+func haltNetwork(_ int, hold time.Duration) {
+	blockLinks(hold+maxHoldSlots**slot, func(int, int) bool { return true })
 }
 
 func isolateNode(node int, hold time.Duration) {

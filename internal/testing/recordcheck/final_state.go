@@ -28,6 +28,7 @@ func checkFinalState() {
 		reportViolation("final progress", nil, "finality stopped at height %d", tipHeight.Load())
 	}
 	deferCheck("final", 0, func() {
+		runFinalChecks()
 		for deferredHeight := range deferredChecks {
 			if deferredHeight > tipHeight.Load()+8 {
 				reportViolation("lost height", nil, "a response named height %d", deferredHeight)

@@ -43,6 +43,7 @@ var (
 	faultList            = flag.String("faults", "all", "comma-separated fault kinds, all or none")
 	maxFaultDuration     = flag.Duration("max-fault", 8*time.Second, "maximum duration of a fault")
 	writerCount          = flag.Int("writers", 16, "concurrent submitters")
+	hubCount             = flag.Int("hub-writers", 12, "concurrent payers of each hub; 0 starts no gateway")
 	readerCount          = flag.Int("readers", 6, "concurrent readers")
 	bulkPercent          = flag.Int("bulk-percent", 1, "percentage of transactions with up to 1,024 transfers")
 	retention            = flag.Duration("retention", 30*time.Second, "retention of every node")
@@ -158,6 +159,11 @@ func sendRequest(node int, path string, body any, minHeight uint64, timeout time
 		}
 		addCount("problem "+e.code, 1)
 	}
+	recordExchange(e)
+	return e
+}
+
+func recordExchange(e *exchange) {
 	truncated := *e
 	truncated.Request, truncated.Answer = e.Request[:min(len(e.Request), 2048)], e.Answer[:min(len(e.Answer), 2048)]
 	line := append(must(json.Marshal(truncated)), '\n')
@@ -165,7 +171,6 @@ func sendRequest(node int, path string, body any, minHeight uint64, timeout time
 	defer reportMutex.Unlock()
 	counters["requests"]++
 	_, _ = recordWriter.Write(line)
-	return e
 }
 
 func decodeAnswer[T any](e *exchange) *T {
@@ -205,6 +210,17 @@ func validateFlags() error {
 	return nil
 }
 
+// startLoops repeats step in count goroutines until the load ends.
+func startLoops(workers *sync.WaitGroup, count int, step func()) {
+	for range count {
+		workers.Go(func() {
+			for !isStopping.Load() {
+				step()
+			}
+		})
+	}
+}
+
 func main() {
 	flag.Parse()
 	must(0, validateFlags())
@@ -230,23 +246,18 @@ func main() {
 		}
 	}()
 	var workers sync.WaitGroup
-	startLoops := func(count int, step func()) {
-		for range count {
-			workers.Go(func() {
-				for !isStopping.Load() {
-					step()
-				}
-			})
-		}
+	startLoops(&workers, *writerCount, submitTransfers)
+	startLoops(&workers, *writerCount, submitOpenPayments)
+	startLoops(&workers, *readerCount, sendRandomRead)
+	startLoops(&workers, 3, followEntryStream)
+	startLoops(&workers, 2, submitRandomOperation)
+	startLoops(&workers, 1, runRandomProposal)
+	startLoops(&workers, 1, injectFault)
+	startLoops(&workers, 2, probeRestartedNode)
+	startLoops(&workers, 1, submitInvalidEvidence)
+	if *hubCount > 0 {
+		workers.Go(runHubs)
 	}
-	startLoops(*writerCount, submitTransfers)
-	startLoops(*readerCount, sendRandomRead)
-	startLoops(3, followEntryStream)
-	startLoops(2, submitRandomOperation)
-	startLoops(1, runRandomProposal)
-	startLoops(1, injectFault)
-	startLoops(2, probeRestartedNode)
-	startLoops(1, submitInvalidEvidence)
 	for validator := types.NodeID(firstOffender); isOffender(validator); validator++ {
 		workers.Go(func() { runOffense(validator) })
 	}
@@ -258,6 +269,7 @@ func main() {
 	workers.Wait()
 	checkFinalState()
 	stopCluster()
+	checkLogs()
 	reportMutex.Lock()
 	compressor.Close()
 	os.Exit(printSummary())

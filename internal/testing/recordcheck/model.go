@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -23,6 +24,9 @@ type entry struct {
 	index          uint32
 	kind, id, memo string
 	from, to       types.Account
+	// item and code are set for the kinds transfer and notice.
+	item *item
+	code types.Outcome
 }
 
 type firstOutcome struct {
@@ -30,6 +34,8 @@ type firstOutcome struct {
 	index   uint32
 	code    types.Outcome
 	content string
+	// item is nil for an operation. A secondary ID has that of its payment.
+	item *item
 }
 
 type block struct {
@@ -123,7 +129,10 @@ func getDepositAccount(validator types.NodeID) types.Account {
 
 func initializeModel(data []byte) {
 	genesis, entries = types.Genesis{}, nil
+	events, openedPayments = nil, nil
 	clear(firstOutcomes)
+	clear(openPayments)
+	clear(reservedAmounts)
 	clear(accruedRewards)
 	must(0, json.Unmarshal(data, &genesis))
 	genesisHash, blockReward, blocks = genesis.Hash(), genesis.BlockReward, []block{{time: genesis.Time}}
@@ -163,6 +172,7 @@ func followChain() {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
+		checkConfidentiality(e.Path, e.Answer)
 		var decoded types.Block
 		must(0, codec.Decode([]byte(e.Answer), &decoded))
 		modelMutex.Lock()
@@ -189,21 +199,32 @@ func encodeTransfer(t *types.Transfer) string {
 	return string(binary.BigEndian.AppendUint16(output, uint16(len(t.Memo)))) + t.Memo
 }
 
+// listItems returns the content that identifies each item. That includes the kind, but not the terms.
 func listItems(t *types.Transaction) (ids, contents []string) {
 	if t.Operation != nil {
 		return []string{t.Operation.ID}, []string{string(t.Operation.AppendItem(nil))}
 	}
 	for index := range t.Transfers {
-		ids, contents = append(ids, t.Transfers[index].ID), append(contents, encodeTransfer(&t.Transfers[index]))
+		transfer := &t.Transfers[index]
+		ids, contents = append(ids, transfer.ID), append(contents, transfer.Kind.String()+encodeTransfer(transfer))
 	}
 	return ids, contents
 }
 
-func getLeafType(t *types.Transaction) byte {
+// hashItemLeaf returns the leaf of the item of t at offset. terms, unless nil, replace its own.
+func hashItemLeaf(t *types.Transaction, offset int, code types.Outcome, key *types.PublicKey, terms *types.Terms) [32]byte {
 	if t.Operation != nil {
-		return leafOperation
+		return hashLeaf(leafOperation, code, key, t.Member, string(t.Operation.AppendItem(nil)))
 	}
-	return leafTransfer
+	transfer := t.Transfers[offset]
+	if terms != nil {
+		transfer.Terms = *terms
+	}
+	return hashTransferLeaf(&transfer, "", code, key)
+}
+
+func hasExtendedItem(t *types.Transaction) bool {
+	return slices.ContainsFunc(t.Transfers, func(transfer types.Transfer) bool { return transfer.Kind != 0 })
 }
 
 func listSecondaryIDs(transfer *types.Transfer) []string {
@@ -251,20 +272,21 @@ func computeRoot(known map[int][32]byte, width int, nodes []byte) (root [32]byte
 }
 
 func applyEntry(e entry) {
-	if balances[e.from].getValue(e.height) < e.amount {
+	if !e.isGrouped() && getAvailable(e.from, e.height) < e.amount {
 		reportViolation("overdraft", nil, "%+v", e)
 	}
 	balances[e.from] = balances[e.from].setValue(e.height, balances[e.from].getValue(e.height)-e.amount)
 	balances[e.to] = balances[e.to].setValue(e.height, balances[e.to].getValue(e.height)+e.amount)
-	entries = append(entries, e)
+	entries, events = append(entries, e), append(events, e)
 }
 
 func hasAccount(account types.Account, height uint64) bool {
 	return uint64(account.Number) < accountCounts[account.Member].getValue(height)
 }
 
-// predictTransfers returns the outcome names that docs/ledger.md requires.
-func predictTransfers(t *types.Transaction, key types.PublicKey, height uint64) (names []string) {
+// predictTransfers returns the outcome names that docs/ledger.md requires for the next transfers of t. An item of an
+// extended kind must be the only one.
+func predictTransfers(t *types.Transaction, next []types.Transfer, key types.PublicKey, height uint64, blockTime time.Time) (names []string) {
 	deltas, isSeen := map[types.Account]uint64{}, map[string]bool{}
 	limit, spent := keyLimits[key], keySpending[key].getValue(height)
 	// The IDs of all transfers are used before any secondary ID.
@@ -273,13 +295,15 @@ func predictTransfers(t *types.Transaction, key types.PublicKey, height uint64) 
 		isReserved[transfer.ID] = true
 	}
 	isUsed := func(id string) bool { return isReserved[id] || firstOutcomes[t.Member+" "+id] != nil }
-	for _, transfer := range t.Transfers {
+	for _, transfer := range next {
 		name := "settled"
 		switch {
 		case isSeen[transfer.ID] || firstOutcomes[t.Member+" "+transfer.ID] != nil:
 			name = "duplicate_id"
 		case slices.ContainsFunc(listSecondaryIDs(&transfer), isUsed):
 			name = "duplicate_payment"
+		case !isPayment(&transfer):
+			name = predictAction(&transfer, height)
 		case suspensions[t.Member].getValue(height) == 1:
 			name = "member_suspended"
 		case limit.MaxPerTransfer > 0 && transfer.Amount > limit.MaxPerTransfer,
@@ -287,7 +311,9 @@ func predictTransfers(t *types.Transaction, key types.PublicKey, height uint64) 
 			name = "key_limit_exceeded"
 		case !hasAccount(transfer.From, height) || !hasAccount(transfer.To, height):
 			name = "unknown_account"
-		case balances[transfer.From].getValue(height)+deltas[transfer.From] < transfer.Amount:
+		case transfer.Kind != 0:
+			name = predictOpening(&transfer, height, blockTime)
+		case getAvailable(transfer.From, height)+deltas[transfer.From] < transfer.Amount:
 			name = "insufficient_funds"
 		default:
 			deltas[transfer.From] -= transfer.Amount
@@ -338,34 +364,16 @@ func applyOperation(member string, key types.PublicKey, o *types.Operation, heig
 		}
 	case "deposit":
 		stakes[o.Node] = stakes[o.Node].setValue(height, stakes[o.Node].getValue(height)+o.Amount)
-		applyEntry(
-			entry{
-				height,
-				o.Amount,
-				entryIndex,
-				"deposit",
-				o.ID,
-				"",
-				types.Account{Member: member, Number: o.FromNumber},
-				getDepositAccount(o.Node),
-			},
-		)
+		applyEntry(entry{
+			height, o.Amount, entryIndex, "deposit", o.ID, "", types.Account{Member: member, Number: o.FromNumber}, getDepositAccount(o.Node), nil, 0,
+		})
 	case "activate":
 		old := o.Node - genesisValidatorCount
 		stakes[o.Node] = timeline{{height, stakes[old].getValue(height)}}
 		stakes[old], duePayouts[o.Node], duePayouts[old] = stakes[old].setValue(height, 0), duePayouts[old], nil
-		applyEntry(
-			entry{
-				height,
-				balances[getDepositAccount(old)].getValue(height),
-				entryIndex,
-				"deposit",
-				o.ID,
-				"",
-				getDepositAccount(old),
-				getDepositAccount(o.Node),
-			},
-		)
+		applyEntry(entry{
+			height, balances[getDepositAccount(old)].getValue(height), entryIndex, "deposit", o.ID, "", getDepositAccount(old), getDepositAccount(o.Node), nil, 0,
+		})
 	case "withdraw":
 		amount := o.Amount
 		if amount == 0 {
@@ -398,22 +406,15 @@ func applyOperation(member string, key types.PublicKey, o *types.Operation, heig
 var nodeOperationKinds = []types.OperationKind{"signal_version", "activate", "register_incarnation", "attest_archive"}
 
 // replaySecondaryIDs replays the items that follow a transfer with the outcome transferCode.
-func replaySecondaryIDs(
-	b *types.Block,
-	member string,
-	key *types.PublicKey,
-	transfer *types.Transfer,
-	transferCode types.Outcome,
-	leaves map[int][32]byte,
-) {
-	for _, id := range listSecondaryIDs(transfer) {
-		index, content := len(leaves), encodeSecondaryID(id, encodeTransfer(transfer))
-		code, expected := b.Results.Outcomes[index], types.Outcome(codeSecondaryUnused)
-		if transferCode == codeSettled {
-			expected = codeSecondaryUsed
-		}
+func replaySecondaryIDs(b *types.Block, transfer *item, transferCode types.Outcome, leaves map[int][32]byte) {
+	usedCodes := map[types.Outcome]types.Outcome{
+		codeSettled: codeSecondaryUsed, codeReserved: codeSecondaryReserved, codeQueued: codeSecondaryQueued,
+	}
+	for _, id := range listSecondaryIDs(&transfer.Transfer) {
+		member, index := transfer.From.Member, len(leaves)
+		code, expected := b.Results.Outcomes[index], cmp.Or(usedCodes[transferCode], codeSecondaryUnused)
 		earlier := firstOutcomes[member+" "+id]
-		if code != expected || (code == codeSecondaryUsed && earlier != nil) {
+		if code != expected || (code != codeSecondaryUnused && earlier != nil) {
 			reportViolation(
 				"secondary ID",
 				nil,
@@ -424,10 +425,10 @@ func replaySecondaryIDs(
 				code,
 				earlier,
 			)
-		} else if code == codeSecondaryUsed {
-			firstOutcomes[member+" "+id] = &firstOutcome{b.Header.Height, uint32(index), code, content}
+		} else if code != codeSecondaryUnused {
+			firstOutcomes[member+" "+id] = &firstOutcome{b.Header.Height, uint32(index), code, "", transfer}
 		}
-		leaves[index] = hashLeaf(leafSecondaryID, code, key, member, content)
+		leaves[index] = hashTransferLeaf(&transfer.Transfer, id, code, &transfer.key)
 		addCount("outcome "+code.String(), 1)
 	}
 }
@@ -441,6 +442,7 @@ func replayTransaction(b *types.Block, current *block, t *types.Transaction, lea
 		}
 	}
 	_, wasSent := sentSignatures.Load(t.Signature)
+	wasSent = wasSent || isGatewayKey(key)
 	role := keyRoles[key].getValue(height)
 	if isSignedByNode := t.Operation != nil &&
 		slices.Contains(
@@ -468,14 +470,22 @@ func replayTransaction(b *types.Block, current *block, t *types.Transaction, lea
 	}
 	current.counts.TransactionCount++
 	current.counts.TransferCount += len(t.Transfers)
-	expected := predictTransfers(t, key, height)
+	expected := predictTransfers(t, t.Transfers, key, height, current.time)
 	ids, contents := listItems(t)
+	isStepwise := hasExtendedItem(t)
 	for offset, id := range ids {
+		if isStepwise {
+			expected[offset] = predictTransfers(t, t.Transfers[offset:offset+1], key, height, current.time)[0]
+		}
 		index := len(leaves)
 		code, earlier, entryIndex := b.Results.Outcomes[index], firstOutcomes[t.Member+" "+id], uint32(
 			len(b.Results.Penalties)+index,
 		)
-		leaves[index] = hashLeaf(getLeafType(t), code, &key, t.Member, contents[offset])
+		leaves[index] = hashItemLeaf(t, offset, code, &key, nil)
+		var transfer *item
+		if t.Operation == nil {
+			transfer = &item{Transfer: t.Transfers[offset], key: key, height: height, index: uint32(index), leaf: leaves[index]}
+		}
 		if (earlier != nil) != (code == codeDuplicate) {
 			reportViolation("second outcome", nil, "%s %s: %v at height %d, earlier %+v", t.Member, id, code, height, earlier)
 		} else if t.Operation == nil && expected[offset] != code.String() {
@@ -491,27 +501,27 @@ func replayTransaction(b *types.Block, current *block, t *types.Transaction, lea
 			)
 		}
 		if earlier == nil {
-			firstOutcomes[t.Member+" "+id] = &firstOutcome{height, uint32(index), code, contents[offset]}
+			firstOutcomes[t.Member+" "+id] = &firstOutcome{height, uint32(index), code, contents[offset], transfer}
+			recordGatewayItem(transfer, code)
 		}
 		addCount("outcome "+code.String(), 1)
 		if t.Operation == nil {
-			replaySecondaryIDs(b, t.Member, &key, &t.Transfers[offset], code, leaves)
+			replaySecondaryIDs(b, transfer, code, leaves)
 			current.counts.SecondaryIDCount += len(leaves) - index - 1
 		}
 		switch {
 		case code == codeDuplicate:
 			current.counts.DuplicateCount++
+		case code == codeReserved || code == codeQueued:
+			current.counts.OpenedCount++
+			applyItem(transfer, code, entryIndex)
 		case code != codeSettled:
 			current.rejections = append(current.rejections, fmt.Sprint(t.Member, id, code))
 		case t.Operation != nil:
 			addCount("operation "+string(t.Operation.Kind), 1)
 			applyOperation(t.Member, key, t.Operation, height, entryIndex)
 		default:
-			transfer := &t.Transfers[offset]
-			applyEntry(entry{height, transfer.Amount, entryIndex, "transfer", id, transfer.Memo, transfer.From, transfer.To})
-			if keyLimits[key].MaxPerDay > 0 {
-				keySpending[key] = keySpending[key].setValue(height, keySpending[key].getValue(height)+transfer.Amount)
-			}
+			applyItem(transfer, code, entryIndex)
 		}
 	}
 }
@@ -534,6 +544,7 @@ func replayBlock(b *types.Block) {
 	if b.Header.Version >= 5 && version5Height.CompareAndSwap(0, height) {
 		logEvent("protocol version 5 from height %d", height)
 	}
+	closeExpiredPayments(height, current.time)
 	for index, penalty := range b.Results.Penalties {
 		id := penalty.Validator
 		if !isOffender(id) || penaltyHeights[id] != 0 ||
@@ -542,13 +553,20 @@ func replayBlock(b *types.Block) {
 		}
 		addCount("penalties", 1)
 		penaltyHeights[id], stakes[id], duePayouts[id] = height, stakes[id].setValue(height, 0), nil
-		applyEntry(entry{height, penalty.Amount, uint32(index), "penalty", "", "", getDepositAccount(id), treasury})
+		applyEntry(entry{height, penalty.Amount, uint32(index), "penalty", "", "", getDepositAccount(id), treasury, nil, 0})
 	}
 	for _, batch := range b.Batches {
 		for current.counts.TransactionBytes += len(batch); len(batch) > 0; {
 			raw, rest, err := types.ParseRawTransaction(batch)
 			batch = must(rest, err)
 			replayTransaction(b, &current, must(types.DecodeTransaction(raw.Bytes)), leaves)
+		}
+	}
+	itemCount := len(leaves)
+	replayLaterOutcomes(b, leaves)
+	for _, changed := range entries[firstEntry:] {
+		if balance := balances[changed.from].getValue(height); int64(balance) < int64(reservedAmounts[changed.from].getValue(height)) {
+			reportViolation("overdraft", nil, "%v has %d after height %d", changed.from, int64(balance), height)
 		}
 	}
 	if computeRoot(leaves, len(leaves), nil) != b.Header.OutcomeRoot {
@@ -559,18 +577,10 @@ func replayBlock(b *types.Block) {
 	decideProposals(height, totalStake)
 	replayPayouts(b, uint32(len(b.Results.Penalties)+len(leaves)))
 	counts := &current.counts
-	counts.OperationCount, counts.RejectedCount, counts.PenaltyCount = len(
-		leaves,
-	)-counts.TransferCount-counts.SecondaryIDCount, len(
-		current.rejections,
-	), len(
-		b.Results.Penalties,
-	)
-	counts.SettledCount, counts.EntryCount = len(
-		leaves,
-	)-counts.SecondaryIDCount-counts.RejectedCount-counts.DuplicateCount, len(
-		entries,
-	)-firstEntry
+	primaryCount := itemCount - counts.SecondaryIDCount
+	counts.OperationCount, counts.RejectedCount = primaryCount-counts.TransferCount, len(current.rejections)
+	counts.SettledCount = primaryCount - counts.RejectedCount - counts.DuplicateCount - counts.OpenedCount
+	counts.PenaltyCount, counts.EntryCount, counts.ClosedCount = len(b.Results.Penalties), len(entries)-firstEntry, len(leaves)-itemCount
 	blocks = append(blocks, current)
 }
 
@@ -626,34 +636,16 @@ func replayPayouts(b *types.Block, index uint32) {
 		}
 		delete(duePayouts[payout.Validator], height)
 		addCount("payouts", 1)
-		applyEntry(
-			entry{
-				height,
-				payout.Amount,
-				index,
-				"payout",
-				"",
-				"",
-				getDepositAccount(payout.Validator),
-				types.Account{Member: genesis.Validators[payout.Validator%genesisValidatorCount].Member},
-			},
-		)
+		applyEntry(entry{
+			height, payout.Amount, index, "payout", "", "", getDepositAccount(payout.Validator), types.Account{Member: genesis.Validators[payout.Validator%genesisValidatorCount].Member}, nil, 0,
+		})
 		index++
 	}
 	for _, reward := range b.Results.Rewards {
 		accruedRewards[reward.Validator] -= float64(reward.Amount)
-		applyEntry(
-			entry{
-				height,
-				reward.Amount,
-				index,
-				"reward",
-				"",
-				"",
-				treasury,
-				types.Account{Member: genesis.Validators[reward.Validator%genesisValidatorCount].Member},
-			},
-		)
+		applyEntry(entry{
+			height, reward.Amount, index, "reward", "", "", treasury, types.Account{Member: genesis.Validators[reward.Validator%genesisValidatorCount].Member}, nil, 0,
+		})
 		index++
 	}
 	for id := range stakes {

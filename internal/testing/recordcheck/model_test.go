@@ -19,12 +19,28 @@ type fixture struct {
 	first  *signedTransaction
 }
 
-func newFixture() *fixture {
-	network := testnet.New(testnet.Config{})
-	f := &fixture{chain: testchain.New(network)}
+func resetModel(network *testnet.Network) {
 	*slot = network.Genesis.SlotDuration()
 	initializeModel(must(json.Marshal(network.Genesis)))
 	clear(violations)
+	clear(hubPayments)
+	clear(hubReturns)
+	gatewayKeys.Clear()
+}
+
+// requireViolation requires that no rule is violated if expectedRule is empty.
+func requireViolation(t *testing.T, expectedRule string) {
+	t.Helper()
+	rules := slices.Sorted(maps.Keys(violations))
+	if (expectedRule == "" && len(rules) > 0) || (expectedRule != "" && !slices.Contains(rules, expectedRule)) {
+		t.Errorf("violated rules are %q, expected %q", rules, expectedRule)
+	}
+}
+
+func newFixture() *fixture {
+	network := testnet.New(testnet.Config{})
+	f := &fixture{chain: testchain.New(network)}
+	resetModel(network)
 	for _, id := range []string{"first", "second"} {
 		transfer := types.Transfer{
 			ID:           id,
@@ -116,12 +132,7 @@ func TestCheckerReportsOnlyWrongAnswers(t *testing.T) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			c.run(newFixture())
-			if rules := slices.Sorted(
-				maps.Keys(violations),
-			); (c.expectedRule == "" && len(rules) > 0) ||
-				(c.expectedRule != "" && !slices.Contains(rules, c.expectedRule)) {
-				t.Errorf("violated rules are %q, expected %q", rules, c.expectedRule)
-			}
+			requireViolation(t, c.expectedRule)
 		})
 	}
 }
