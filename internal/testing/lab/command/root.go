@@ -97,6 +97,7 @@ func addLoadFlags(flags *pflag.FlagSet, p *load.Profile, duration *time.Duration
 	flags.DurationVar(&p.HoldDuration.Duration, "hold-duration", p.HoldDuration.Duration, "time from a hold's send to its deadline")
 	flags.DurationVar(&p.PayeeDelay.Duration, "payee-delay", p.PayeeDelay.Duration, "time from a hold's event to its payee's answer")
 	flags.IntVar(&p.AnswersPerTransaction, "answers-per-transaction", p.AnswersPerTransaction, "a payee's answers under one signature")
+	flags.Float64Var(&p.AllEventsRatio, "all-events-ratio", 0, "share of payees that read all their events, and not only incoming holds")
 	flags.Float64Var(&p.RejectRatio, "reject-ratio", 0, "share of holds that are rejected")
 	flags.Float64Var(&p.SilenceRatio, "silence-ratio", 0, "share of holds without an answer")
 	flags.Float64Var(&p.RaceRatio, "race-ratio", 0, "share of holds and queued payments with competing resolutions")

@@ -70,7 +70,11 @@ func (g *Generator) startPayees(ctx context.Context) (stop func()) {
 	for index, member := range g.Genesis.Members {
 		if g.Profile.HoldRatio > 0 && (len(payingMembers) == 0 || slices.Contains(payingMembers, uint32(index))) {
 			p := &payee{Generator: g, member: member.Name, position: g.findMemberPosition(member.Name)}
-			streams.Go(func() { p.followEvents(streamCtx, func(event *client.Event) { p.handleEvent(ctx, event) }) })
+			watch := g.Submitters[p.position].client.WatchIncomingHolds
+			if float64(index) < g.Profile.AllEventsRatio*float64(len(g.Genesis.Members)) {
+				watch = g.Submitters[p.position].client.WatchEvents
+			}
+			streams.Go(func() { p.followEvents(streamCtx, watch, func(event *client.Event) { p.handleEvent(ctx, event) }) })
 		}
 	}
 	return func() {
@@ -79,10 +83,12 @@ func (g *Generator) startPayees(ctx context.Context) (stop func()) {
 	}
 }
 
-func (p *payee) followEvents(ctx context.Context, handle func(*client.Event)) {
+type watchFunction func(context.Context, client.EventQuery, func(*client.Event) error) error
+
+func (p *payee) followEvents(ctx context.Context, watch watchFunction, handle func(*client.Event)) {
 	query := client.EventQuery{Member: p.member, Cursor: strconv.FormatUint(p.OpeningHeight, 10)}
 	for {
-		err := p.Submitters[p.position].client.WatchEvents(ctx, query, func(event *client.Event) error {
+		err := watch(ctx, query, func(event *client.Event) error {
 			handle(event)
 			query.Cursor = event.GetResumeCursor()
 			return nil

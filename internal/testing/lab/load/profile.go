@@ -66,6 +66,8 @@ type Profile struct {
 	// A payee answers PayeeDelay after its event stream has delivered a hold, with up to AnswersPerTransaction under one signature.
 	PayeeDelay            tomlfile.Duration `toml:"payee_delay"`
 	AnswersPerTransaction int               `toml:"answers_per_transaction"`
+	// AllEventsRatio of the members read all their events, and the others only their incoming holds.
+	AllEventsRatio float64 `toml:"all_events_ratio"`
 	// RejectRatio of the holds are rejected, and SilenceRatio get no answer.
 	RejectRatio  float64 `toml:"reject_ratio"`
 	SilenceRatio float64 `toml:"silence_ratio"`
@@ -148,6 +150,7 @@ func (p *Profile) validateOpenPayments() error {
 		checkDuration("hold_duration", p.HoldDuration.Duration, p.HoldRatio),
 		checkDuration("payee_delay", p.PayeeDelay.Duration, p.HoldRatio),
 		checkRange("answers_per_transaction", p.AnswersPerTransaction, 1, types.MaxTransfersPerTransaction),
+		checkRange("all_events_ratio", p.AllEventsRatio, 0, 1),
 		checkRange("reject_ratio", p.RejectRatio, 0, 1),
 		checkRange("silence_ratio", p.SilenceRatio, 0, 1),
 		checkRange("race_ratio", p.RaceRatio, 0, 1),
