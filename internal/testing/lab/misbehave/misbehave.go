@@ -16,7 +16,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// The behaviors. docs/lab.md describes each. Only the first three are offenses.
+// The behaviors. docs/lab-faults.md describes each. Only the first three are offenses.
 const (
 	DoubleVote      = "double_vote"
 	SurroundVote    = "surround_vote"

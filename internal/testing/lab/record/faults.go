@@ -15,7 +15,7 @@ const (
 	Operations    Stream[Operation]    = "operations"
 )
 
-// Action names what a fault does. docs/lab.md describes each.
+// Action names what a fault does. docs/lab-faults.md describes each.
 type Action string
 
 // The actions.

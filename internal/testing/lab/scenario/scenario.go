@@ -17,7 +17,7 @@ import (
 // Version is the format version of scenario files.
 const Version = 1
 
-// Scenario is the content of a scenario file. docs/lab.md describes each key.
+// Scenario is the content of a scenario file. docs/lab-scenario-files.md describes each key.
 type Scenario struct {
 	Version     int               `toml:"version"`
 	Description string            `toml:"description"`
