@@ -90,6 +90,10 @@ type PeakConfig struct {
 	UsesLargeTransactions bool
 	// UsesOwnNodes makes each member send to its own validator, at rates that follow Zipf's law.
 	UsesOwnNodes bool
+	// PayeeDelay, unless 0, makes each transfer a hold between own nodes. Its payee accepts it that long after its
+	// host has finalized it, with up to AnswersPerTransaction accepts under one signature.
+	PayeeDelay            time.Duration
+	AnswersPerTransaction int
 	// FailsLeader postpones the fault until FailureDelay into a slot whose leader is at the faulty site.
 	FailsLeader  bool
 	FailureDelay time.Duration
@@ -117,6 +121,7 @@ type peakRun struct {
 	finalizedHeight             uint64
 	samplesByID                 map[types.IDDigest]*sample
 	clientRanks                 *rand.Zipf
+	holdState
 }
 
 // RunPeakLoad returns what the clients observe, in virtual time.
@@ -145,7 +150,7 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 	r.clientRanks = rand.NewZipf(r.random, 1.01, 1, uint64(len(r.clientHosts)-1))
 	r.startMeasurements()
 	r.runLoad(config.FaultDuration + config.RecoveryDuration - r.getFaultTime())
-	for waited := Slot; waited <= clientTimeout && r.hasPendingTransfer(); waited += Slot {
+	for waited := Slot; waited <= clientTimeout && (r.hasPendingTransfer() || r.hasOpenHold()); waited += Slot {
 		r.RunFor(Slot)
 	}
 	r.recordFinalityGap()
@@ -184,6 +189,7 @@ func newPeakRun(config PeakConfig) *peakRun {
 		}
 	}
 	r := &peakRun{Cluster: NewCluster(clusterConfig), config: config, samplesByID: map[types.IDDigest]*sample{}}
+	r.holdState = holdState{map[*Host][]*twoPhasePayment{}, map[*Host][]*twoPhasePayment{}}
 	for index, h := range r.Hosts {
 		h.Site = sites[index]
 		r.pending = append(r.pending, map[types.IDDigest]*sample{})
@@ -236,6 +242,7 @@ func (r *peakRun) recordFinalityGap() {
 
 func (r *peakRun) handleFinalized(h *Host, header *types.Header) {
 	r.updatePending(h, header)
+	r.updateHolds(h, header)
 	sinceFaultEnd := r.getFaultTime() - r.config.FaultDuration
 	if sinceFaultEnd >= 0 && !r.result.HasCaughtUp && header.Height+1 >= r.Height() {
 		r.laggingHosts = slices.DeleteFunc(r.laggingHosts, func(other *Host) bool { return other == h })

@@ -42,6 +42,11 @@ func (r *peakRun) runLoad(duration time.Duration) {
 			burstCount += loadInterval.Seconds() * float64(r.config.BurstTransfersPerSecond)
 		}
 		for sentCount+1 <= burstCount+elapsed.Seconds()*float64(r.config.TransfersPerSecond) {
+			if r.config.PayeeDelay > 0 {
+				r.submitHold()
+				sentCount++
+				continue
+			}
 			added, member := &sample{submittedAt: r.getFaultTime(), transferCount: 1}, r.random.IntN(len(r.MemberKeys))
 			if r.config.UsesOwnNodes {
 				added.ownHost = r.clientHosts[r.clientRanks.Uint64()]

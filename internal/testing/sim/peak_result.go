@@ -52,7 +52,8 @@ type PeakResult struct {
 	DropRatio  float64
 	Violations []Violation
 
-	samples                     []*sample
+	// answers are the transactions that accept holds.
+	samples, answers            []*sample
 	trafficByKind               map[wire.Kind]traffic
 	transactionBytes, hostCount int
 }

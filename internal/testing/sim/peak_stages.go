@@ -54,10 +54,19 @@ func (r *peakRun) recordBatch(h *Host, batch *broadcast.Batch) {
 // FormatWaits divides the waits of a period. A transfer that is in no block of the slot in which it was
 // submitted has missed a seal, by the rest of that slot. The slowest of those are divided further.
 func (r *PeakResult) FormatWaits(from, until time.Duration) string {
+	return formatWaits(r.samples, from, until)
+}
+
+// FormatAnswerWaits is FormatWaits for the transactions that accept holds.
+func (r *PeakResult) FormatAnswerWaits(from, until time.Duration) string {
+	return formatWaits(r.answers, from, until)
+}
+
+func formatWaits(samples []*sample, from, until time.Duration) string {
 	const slowestCount = 3
 	var finalityDelays, missedBy Latencies
 	var missed []*sample
-	for _, tracked := range r.samples {
+	for _, tracked := range samples {
 		if tracked.isSettled && tracked.submittedAt >= from && tracked.submittedAt < until {
 			finalityDelays = append(finalityDelays, tracked.finalityDelay)
 			if tracked.measureMiss() > 0 {
