@@ -37,13 +37,27 @@ func NewRecallRefusal(original Transfer, reason ReasonCode, attemptNumber int) T
 
 func newAction(kind ItemKind, from, to Account, paymentID string, reason ReasonCode, attemptNumber int) Transfer {
 	action := Transfer{Kind: kind, From: from, To: to, Memo: paymentID, Terms: Terms{ReasonCode: reason}}
-	label := kind.String()
-	if kind == ItemRecallRefusal {
-		label = "refuse"
-	}
 	payer, _ := action.GetSubject()
-	action.ID = formatDerivedIDPrefix(label, payer+" "+paymentID) + strconv.Itoa(attemptNumber)
+	action.ID = string(kind.AppendDerivedID(make([]byte, 0, MaxIDBytes), []byte(payer), []byte(paymentID), attemptNumber))
 	return action
+}
+
+// AppendDerivedID appends the ID that the constructors give a resolution or a message of kind k.
+func (k ItemKind) AppendDerivedID(output, payer, paymentID []byte, attemptNumber int) []byte {
+	subject := append(append(append(make([]byte, 0, MaxMemberNameBytes+1+MaxIDBytes), payer...), ' '), paymentID...)
+	return strconv.AppendInt(appendDerivedIDPrefix(output, k.getIDLabel(), subject), int64(attemptNumber), 10)
+}
+
+// MeasureFirstDerivedID returns the size in bytes of what AppendDerivedID appends for attemptNumber 1.
+func (k ItemKind) MeasureFirstDerivedID() int {
+	return len(k.getIDLabel()) + len("--1") + 2*derivedIDDigestBytes
+}
+
+func (k ItemKind) getIDLabel() string {
+	if k == ItemRecallRefusal {
+		return "refuse"
+	}
+	return k.String()
 }
 
 // GetSubject returns the payer and the ID of the payment that a resolution or a message is about.

@@ -2,6 +2,7 @@ package types
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -84,10 +85,10 @@ func (t *Transfer) ParseReturn() (originalID string, isReturn bool) {
 }
 
 func formatReturnIDPrefix(payer, originalID string) string {
-	return formatDerivedIDPrefix("return", ReturnClaim{OriginalID: originalID}.FormatMemo(payer))
+	return string(appendDerivedIDPrefix(nil, "return", []byte(ReturnClaim{OriginalID: originalID}.FormatMemo(payer))))
 }
 
-func formatDerivedIDPrefix(label, subject string) string {
-	digest := sha256.Sum256([]byte(subject))
-	return fmt.Sprintf("%s-%x-", label, digest[:derivedIDDigestBytes])
+func appendDerivedIDPrefix(output []byte, label string, subject []byte) []byte {
+	digest := sha256.Sum256(subject)
+	return append(hex.AppendEncode(append(append(output, label...), '-'), digest[:derivedIDDigestBytes]), '-')
 }

@@ -111,6 +111,37 @@ func TestItemKindsTakeNoBytesAndUUIDsTakeSeventeen(t *testing.T) {
 	}
 }
 
+// signAccepts returns one transaction that accepts count holds with UUIDs.
+func signAccepts(network *testnet.Network, count, attemptNumber int) []byte {
+	accepts := make([]types.Transfer, count)
+	for index := range accepts {
+		accepts[index] = types.NewAccept(testnet.FormatMemberName(0), testnet.FormatMemberName(1+index%3), formatUUID(index), attemptNumber)
+	}
+	return network.SignTransfers(0, 1, accepts...)
+}
+
+func TestDerivedIDOfAResolutionTakesNoBytes(t *testing.T) {
+	// The kind, four integers and a packed UUID.
+	const acceptCount, expectedBytes = 400, 5 + 1 + uuidBytes
+	network, dictionary := newTestDictionary(4)
+	if actual := len(checkRoundTrip(t, dictionary, signAccepts(network, acceptCount, 1))) / acceptCount; actual != expectedBytes {
+		t.Errorf("an accept takes %d bytes, expected %d", actual, expectedBytes)
+	}
+	checkRoundTrip(t, dictionary, signAccepts(network, acceptCount, 10))
+}
+
+func BenchmarkFrameWithAccepts(b *testing.B) {
+	const acceptCount = 200
+	network, dictionary := newTestDictionary(4)
+	transactions := signAccepts(network, acceptCount, 1)
+	frame := dictionary.AppendFrame(nil, transactions)
+	for b.Loop() {
+		testnet.Must(dictionary.DecompressFrame(frame))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*acceptCount), "ns/accept")
+	b.ReportMetric(float64(len(frame))/acceptCount, "bytes/accept")
+}
+
 func TestTruncatedExtendedAndOversizedFramesAreInvalid(t *testing.T) {
 	network, dictionary := newTestDictionary(4)
 	checkRoundTrip(t, dictionary, make([]byte, MaxBytes))

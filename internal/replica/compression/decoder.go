@@ -70,7 +70,10 @@ func (d *decoder) decodeTransaction(signerIndex uint64, hasDetails bool) {
 	for ; itemCount > 0 && d.canContinue(); itemCount-- {
 		kind := types.ItemTransfer
 		if hasMixedKinds {
-			kind = types.ItemKind(d.readInteger())
+			if kind = types.ItemKind(d.readInteger()); (kind ^ derivedIDFlag).IsResolution() {
+				d.decodeDerivedResolution(kind^derivedIDFlag, hasDetails)
+				continue
+			}
 		}
 		if hasKinds {
 			d.output = append(d.output, byte(kind))
@@ -80,19 +83,35 @@ func (d *decoder) decodeTransaction(signerIndex uint64, hasDetails bool) {
 			continue
 		}
 		d.decodeID(&d.previous.id, 1)
-		fromNumber, recipient, toNumber, amount := d.readInteger(), d.getSigner(d.readInteger()), d.readInteger(), d.readInteger()
-		output = append(binary.BigEndian.AppendUint32(d.output, uint32(fromNumber)), recipient[min(keyBytes, len(recipient)):]...)
-		d.output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, uint32(toNumber)), amount)
-		if kind == types.ItemTransfer {
-			d.decodeText(&d.previous.memo, 2)
-		} else {
-			d.decodeMemoAndTerms(kind)
-		}
-		if hasDetails {
-			d.decodeText(&d.previous.details, 2)
-		}
+		d.decodeFields(kind, hasDetails)
 	}
 	d.copyBytes(uint64(len(types.Signature{})))
+}
+
+// decodeFields decodes what follows an item's ID. It returns the recipient's name after its length, or nil.
+func (d *decoder) decodeFields(kind types.ItemKind, hasDetails bool) (recipient []byte) {
+	fromNumber, signer, toNumber, amount := d.readInteger(), d.getSigner(d.readInteger()), d.readInteger(), d.readInteger()
+	recipient = signer[min(keyBytes, len(signer)):]
+	output := append(binary.BigEndian.AppendUint32(d.output, uint32(fromNumber)), recipient...)
+	d.output = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(output, uint32(toNumber)), amount)
+	if kind == types.ItemTransfer {
+		d.decodeText(&d.previous.memo, 2)
+	} else {
+		d.decodeMemoAndTerms(kind)
+	}
+	if hasDetails {
+		d.decodeText(&d.previous.details, 2)
+	}
+	return recipient
+}
+
+// decodeDerivedResolution leaves room for the ID, and fills it in once the fields have named the payment.
+func (d *decoder) decodeDerivedResolution(kind types.ItemKind, hasDetails bool) {
+	idBytes, idOffset := kind.MeasureFirstDerivedID(), len(d.output)+2
+	d.output = append(append(d.output, byte(kind), byte(idBytes)), make([]byte, idBytes)...)
+	if recipient := d.decodeFields(kind, hasDetails); !d.isMalformed {
+		kind.AppendDerivedID(d.output[:idOffset], recipient[1:], d.output[d.previous.memo.start:d.previous.memo.end], 1)
+	}
 }
 
 func decodeZigzag(value uint64) int64 { return int64(value>>1) ^ -int64(value&1) }

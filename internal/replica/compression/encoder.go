@@ -1,6 +1,7 @@
 package compression
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"marlowe.example/marrow/internal/base/uuidtext"
@@ -18,12 +19,14 @@ import (
 //
 // A text refers to the same field of the previous item, unless that is empty. Operations, and transactions
 // with approvals or with a key or name that the dictionary lacks, are literals. A secondary ID has only
-// the kind and the ID. Only formats with item kinds have uuidTag, because earlier releases cannot decode it.
+// the kind and the ID. A resolution with the ID of its first attempt has derivedIDFlag and no ID. Only formats with item kinds have uuidTag, because earlier releases cannot decode it.
 const (
 	literalTag = 0
 	// mixedKindsFlag is added to the format if each item starts with its kind. Otherwise all are transfers.
 	mixedKindsFlag = 0x20
-	wordBytes      = 8
+	// derivedIDFlag is added to the kind of a resolution whose ID follows from its payment. That ID is half of its bytes.
+	derivedIDFlag = 0x40
+	wordBytes     = 8
 	// uuidTag exceeds every length of an ID, and takes one byte. The UUID has lowercase digits, as a UETR has.
 	uuidTag       = 127
 	uuidBytes     = uuidtext.PackedBytes
@@ -82,7 +85,10 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 	e.output, e.previous.expiryMillis = binary.AppendVarint(e.output, expiryMillis-e.previous.expiryMillis), expiryMillis
 	e.writeInteger(uint64(raw.ItemCount))
 	for _, item := range raw.Items() {
-		if hasMixedKinds {
+		omitsID := item.Kind.IsResolution() && hasFirstDerivedID(&item)
+		if omitsID {
+			e.writeInteger(uint64(item.Kind | derivedIDFlag))
+		} else if hasMixedKinds {
 			if e.writeInteger(uint64(item.Kind)); item.Kind == types.ItemSecondaryID {
 				e.writeText(item.ID, &e.previous.secondaryID, true)
 				continue
@@ -92,7 +98,9 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 		if !exists {
 			return false
 		}
-		e.writeText(item.ID, &e.previous.id, raw.HasItemKinds)
+		if !omitsID {
+			e.writeText(item.ID, &e.previous.id, raw.HasItemKinds)
+		}
 		e.writeInteger(uint64(item.FromNumber))
 		e.writeInteger(recipientIndex)
 		e.writeInteger(uint64(item.ToNumber))
@@ -106,6 +114,11 @@ func (e *encoder) writeTransaction(raw *types.RawTransaction) bool {
 	}
 	e.output = append(e.output, raw.Signature()[:]...)
 	return true
+}
+
+func hasFirstDerivedID(item *types.RawItem) bool {
+	var buffer [types.MaxIDBytes]byte
+	return bytes.Equal(item.ID, item.Kind.AppendDerivedID(buffer[:0], item.ToMember, item.Memo(), 1))
 }
 
 // hasPaymentID reports whether the memo of an item of kind is an ID, and so may be a packed UUID.
