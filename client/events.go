@@ -83,7 +83,11 @@ func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, 
 	}
 	if list.NextCursor != "" && len(list.Entries) > 0 {
 		list.NextCursor = list.Entries[len(list.Entries)-1].GetResumeCursor()
-	} else if list.ResumeCursor, err = counter.endList(ctx, list.Height, query.ProvesCompleteness); err != nil {
+		return list, nil
+	}
+	// An empty page is the last, so that no cursor of the node's choice can end the count.
+	list.NextCursor = ""
+	if list.ResumeCursor, err = counter.endList(ctx, list.Height, query.ProvesCompleteness); err != nil {
 		return nil, err
 	}
 	return list, nil
