@@ -87,6 +87,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Retries under overload](retry-storms.md)
 - [Returning a payment](returns.md)
 - [Commands for holds and queues](open-payment-commands.md)
+- [Receipts, events and lists of open payments](open-payment-receipts.md)
 - [Secondary IDs, and items with kinds](secondary-ids.md)
 - [Ed25519 verification](signature-verification.md)
 - [The simulator](simulator.md)
