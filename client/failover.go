@@ -36,6 +36,7 @@ type endpoint struct {
 	index   int
 	baseURL string
 	probe   probeCache
+	redials redialGate
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
 	// answeredAt is the time of the node's last response, refusedAt that of its last problem overloaded, and

@@ -62,7 +62,7 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	monitor := c.startWatchdog(current, c.config.AttemptTimeout+r.wait, cancel)
 	defer monitor.stop()
 
-	response, err := c.config.Transport.RoundTrip(httpRequest)
+	response, err := current.redials.roundTrip(c.config.Transport, httpRequest)
 	if err != nil {
 		return err
 	}
