@@ -314,7 +314,9 @@ func (e *Engine) setRole(role peers.Role) {
 
 // updateSelfDiagnosis tells peers whether the process is slow.
 func (e *Engine) updateSelfDiagnosis() {
-	e.Peers.SetSlow(e.storage.isSlow() || e.storage.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
+	// A slow host that leads orders only a part of the slot's batches (journal/slow-hosts-as-leaders.md).
+	isHostSlow := e.isFenced() && e.ctx.Timeline.IsHostSlow(e.ctx.Tuning().Views.SlowHostDelay)
+	e.Peers.SetSlow(isHostSlow || e.storage.isSlow() || e.storage.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
 }
 
 // getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.

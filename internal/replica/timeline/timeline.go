@@ -1,5 +1,5 @@
 // Package timeline records what a replica waits for between the end of a slot and the finality of its block.
-// It performs no effect, and nothing in the protocol depends on it.
+// It performs no effect, and no rule of safety depends on it.
 package timeline
 
 import (
@@ -189,6 +189,20 @@ func (r *Recorder) GetLastDurations() Durations {
 		return Durations{}
 	}
 	return r.finished[len(r.finished)-1].Durations
+}
+
+// IsHostSlow reports whether most of the last blocks have waited for this host's disk and cores for over minDelay,
+// and for over a quarter of their time. A load that slows all validators also prolongs the wait for the others.
+func (r *Recorder) IsHostSlow(minDelay time.Duration) bool {
+	const blockCount = 5
+	slowCount := 0
+	for _, block := range r.finished[max(len(r.finished)-blockCount, 0):] {
+		ownDelay := block.Durations[PhaseDisk] + block.Durations[PhaseExecution] + block.Durations[PhaseCommit]
+		if ownDelay > minDelay && 4*ownDelay > block.Durations.Sum() {
+			slowCount++
+		}
+	}
+	return 2*slowCount > blockCount
 }
 
 // MeasureDelay returns for how long the unfinished block has been due.

@@ -77,6 +77,8 @@ type Views struct {
 	MinSealDelay time.Duration
 	// A validator whose disk takes SlowDiskDelay for a signature reports that it is slow.
 	SlowDiskDelay time.Duration
+	// So does one whose disk and cores take SlowHostDelay between most seals and their finality.
+	SlowHostDelay time.Duration
 	// A proof waits for its block until ProofTimeout, and asks for it once per ProofRetryDelay.
 	ProofTimeout, ProofRetryDelay time.Duration
 }
@@ -128,6 +130,7 @@ func newViews(slot time.Duration) Views {
 		RoundDelay:      slot / 8,
 		MinSealDelay:    slot * 3 / 40,
 		SlowDiskDelay:   slot / 4,
+		SlowHostDelay:   slot / 25,
 		ProofTimeout:    3 * slot,
 		ProofRetryDelay: slot / 4,
 	}
