@@ -10,3 +10,4 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | Which part of the wait grows from 63 to 1,000 validators, without a fault and while a site fails? Is it the leader, as [the model](site-failure.md) suggests? | 1,000 validators at 12,000/s need about 100 cores, and crowded cores hide the leader's queue. | 125 machines with four cores and eight validators each |
 | If the first holds: do 1,000 hold 30,000/s and 100,000/s? | The same | Those 125 machines for 30,000/s |
 | With half a virtual core each, 1,000 validators were starved, and collapsed in the site's failure. Which of those findings remain with a core each? | 32 cores are 30 times more crowded. | 125 machines with eight cores |
+| Do larger batches, and admission that allows for a failover, bring 100,000/s within 5 s? | As in the first row | As in the first row |

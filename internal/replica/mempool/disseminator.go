@@ -156,7 +156,7 @@ func (d *Disseminator) scheduleRound(maxDelay time.Duration) {
 func (d *Disseminator) startRound() {
 	minRoundBytes := d.tuning.MinRoundBytes
 	if d.peers.IsWideArea() {
-		minRoundBytes = d.tuning.WideAreaBatchBytes * 3 / 4 // There, bursts overflow the links' queues.
+		minRoundBytes = d.selectWideAreaBatchBytes() * 3 / 4 // There, bursts overflow the links' queues.
 	}
 	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < minRoundBytes) {
 		return
@@ -212,6 +212,17 @@ func (d *Disseminator) useReserve() bool {
 	})
 }
 
+// selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips. Each costs
+// every validator as much as about 20 transfers (journal/where-the-time-goes.md).
+func (d *Disseminator) selectWideAreaBatchBytes() int {
+	const batchesPerBlock, maxGrowthFactor = 512, 3
+	minBytes := d.tuning.WideAreaBatchBytes
+	if remaining := d.getTimeUntilDeadline(); remaining > -2*d.tuning.ProcessingDelay && remaining < 2*d.getUrgentDuration() {
+		return minBytes
+	}
+	return min(max(d.ctx.LastBlockBytes/batchesPerBlock, minBytes), maxGrowthFactor*minBytes)
+}
+
 // planBatches returns the size and the trees for the batches of a round of roundBytes.
 func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadcast.Shape) {
 	remaining := d.getTimeUntilDeadline()
@@ -221,7 +232,7 @@ func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadc
 	case isSmall, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
 		return d.tuning.BundleBytes, broadcast.ShapeShallow
 	case isWideArea:
-		return d.tuning.WideAreaBatchBytes, broadcast.ShapeBulk
+		return d.selectWideAreaBatchBytes(), broadcast.ShapeBulk
 	}
 	return d.tuning.LocalBatchBytes, broadcast.ShapeBulk
 }

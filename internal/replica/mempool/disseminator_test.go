@@ -57,6 +57,24 @@ func (c *cluster) checkOnlyID(t *testing.T, expected types.RawTransaction) {
 	}
 }
 
+func TestWideAreaBatchesGrowWithTheLoadUntilTheSealIsNear(t *testing.T) {
+	c := newCluster(nil)
+	n := c.getDisseminator()
+	minBytes := n.Context.Tuning().Batches.WideAreaBatchBytes
+	checkBatchBytes := func(blockBytes, expected int) {
+		t.Helper()
+		n.Context.LastBlockBytes = blockBytes
+		if actual := n.disseminator.selectWideAreaBatchBytes(); actual != expected {
+			t.Errorf("batches have %d bytes after a block of %d, expected %d", actual, blockBytes, expected)
+		}
+	}
+	checkBatchBytes(4<<20, minBytes)
+	checkBatchBytes(20<<20, 2*minBytes)
+	checkBatchBytes(200<<20, 3*minBytes)
+	c.RunFor(n.disseminator.getTimeUntilDeadline())
+	checkBatchBytes(200<<20, minBytes)
+}
+
 func TestFloodingSenderIsBoundedAndDisplacesNobody(t *testing.T) {
 	c := newCluster(nil)
 	for range 32 {
