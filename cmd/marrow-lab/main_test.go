@@ -121,6 +121,32 @@ func TestDevnetServesShardedLoadWithoutOneNodeAndReopens(t *testing.T) {
 	startDevnet(t, "")
 }
 
+func TestShardsAnswerAndCheckTheirOwnHoldsAndQueues(t *testing.T) {
+	enterWorkspace(t)
+	t.Setenv(nodeProgramVariable, "marrow")
+	basePort, err := devnet.FindBasePort(8)
+	requireSuccess(t, err)
+	startDevnet(t, fmt.Sprint("--slot 500ms --members 6 --base-port ", basePort))
+	const load = "marrow-lab load --rate 200 --duration 2s --hold-ratio 1 --hold-duration 3s --payee-delay 100ms --all-events-ratio 0.5 " +
+		"--reject-ratio 0.1 --race-ratio 0.2 --queue-ratio 0.3 --queue-accounts 4 --queue-duration 2s --poll-rate 50"
+	start := time.Now().Add(3 * time.Second).Unix()
+	var shards sync.WaitGroup
+	for index := range 2 {
+		shards.Go(func() {
+			runProgram(t, 0, fmt.Sprintf("%s --shard-count 2 --shard-index %d --output shard%[2]d --start %d", load, index, start))
+		})
+	}
+	shards.Wait()
+	runProgram(t, 0, "marrow-lab check shard1")
+	if output := runProgram(t, 0, "marrow-lab check shard0 shard1"); !bytes.Contains(output, []byte("PASS  holds and queued payments")) {
+		t.Errorf("the report is %s, expected a verdict on holds and queues", output)
+	}
+	fields := decodeFields(t, runProgram(t, 0, "marrow-lab summarize --json shard0 shard1/summary.json"))
+	if fields["scheduled_count"] != 400.0 || fields["unfinished_count"] != 0.0 || fields["settled_count"] == 0.0 || fields["stages"] == nil {
+		t.Errorf("figures are %v, expected 400 holds with final receipts and stages", fields)
+	}
+}
+
 func TestScenarioPenalizesOnlyTheOffender(t *testing.T) {
 	enterWorkspace(t)
 	requireSuccess(t, os.WriteFile("test.toml", []byte(`

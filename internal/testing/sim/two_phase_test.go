@@ -7,9 +7,12 @@ import (
 	"time"
 )
 
-var answersPerTransaction = flag.Int("answers-per-transaction", 100, "accepts under one signature in TestTwoPhasePayments")
+var (
+	holdRate              = flag.Int("hold-rate", 200, "holds per second in TestTwoPhasePayments")
+	answersPerTransaction = flag.Int("answers-per-transaction", 100, "accepts under one signature in TestTwoPhasePayments")
+)
 
-// TestTwoPhasePayments models scenarios/wan/instant-payments.toml for the clients of the sites that stay up. It takes the flags of TestSiteFailure.
+// TestTwoPhasePayments models scenarios/wan/instant-payments.toml for the clients of the sites that stay up. It takes the seeds and validators of TestSiteFailure.
 func TestTwoPhasePayments(t *testing.T) {
 	// A payee answers 1 s after it has read and verified its node's events, which takes noticeDelay.
 	const noticeDelay, openDuration = 100 * time.Millisecond, 5 * time.Second
@@ -17,7 +20,7 @@ func TestTwoPhasePayments(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			config := PeakConfig{
-				Seed: seed, ValidatorCount: *siteValidatorCount, TransfersPerSecond: *siteRate, UsesOwnNodes: true,
+				Seed: seed, ValidatorCount: *siteValidatorCount, TransfersPerSecond: *holdRate, UsesOwnNodes: true,
 				PayeeDelay: time.Second + noticeDelay, AnswersPerTransaction: *answersPerTransaction, Limits: Limits{CoreCount: *wanCoreCount},
 				Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
 				Fault:    "cut", FailsLeader: true, FailureDelay: Slot*time.Duration(10-seed%10)/10 - Slot/100,
