@@ -114,8 +114,10 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	options.Currency, options.IsCurrencyFixed = config.Currency, config.Genesis.Currency != ""
 
 	g.lifetime, g.endLifetime = context.WithCancel(context.WithoutCancel(ctx))
-	g.payments = batcher[*payment.File, run.Result]{delay: paymentBatchDelay, listKeys: listIDs, process: g.settleBatch}
-	g.lookups = batcher[paymentName, run.Result]{delay: lookupBatchDelay, process: g.lookUpBatch}
+	g.payments = batcher[*payment.File, run.Result]{
+		getDelay: g.getPaymentDelay, maxOrderDelay: config.Genesis.SlotDuration() / orderDelayDivisor, listKeys: listIDs, process: g.settleBatch,
+	}
+	g.lookups = batcher[paymentName, run.Result]{getDelay: func() time.Duration { return lookupBatchDelay }, process: g.lookUpBatch}
 	g.namesByCursor, _ = lru.New[string, deliveredPayment](maxCachedNames) // Only a size below 1 fails.
 	g.searches = limiter.New("searches for references", maxBulkReads, maxQueuedReads, config.Timeout)
 	if g.workers = newWorkerPool(g.lifetime); config.OwnsProcess {

@@ -14,6 +14,23 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// journal/gateway.md has the measurements behind these. A divisor applies to the slot.
+const (
+	lookupBatchDelay  = 2 * time.Millisecond
+	minPaymentDelay   = 5 * time.Millisecond
+	earlyDelayDivisor = 40
+	orderDelayDivisor = 20
+)
+
+// getPaymentDelay makes batches large while the seal of the next block is too far away for their delay to matter.
+func (g *Gateway) getPaymentDelay() time.Duration {
+	slot := g.config.Genesis.SlotDuration()
+	if phase := time.Since(g.config.Genesis.Time) % slot; phase > slot/20 && phase < slot*3/4 {
+		return max(minPaymentDelay, slot/earlyDelayDivisor)
+	}
+	return minPaymentDelay
+}
+
 // paymentName is the payer of a payment, and its ID or a secondary ID.
 type paymentName struct{ payer, id string }
 

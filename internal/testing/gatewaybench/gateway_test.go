@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -193,7 +194,32 @@ func (t *testBed) runLoad(startTime time.Time, rate int, send func(number int) e
 		})
 	}
 	group.Wait()
+	if testing.Verbose() {
+		t.logBlocks(startTime, interval, latencies)
+	}
 	return slices.Sorted(slices.Values(latencies[warmUpDuration/interval:]))
+}
+
+// logBlocks tells a late send from a late answer. For each block it logs, in milliseconds, how long before the
+// previous slot's end its oldest payment was due, and when after its own end the oldest 1, 50, 200 and all had their answers.
+func (t *testBed) logBlocks(startTime time.Time, interval time.Duration, latencies []time.Duration) {
+	slot, offset := t.Genesis.SlotDuration(), startTime.Sub(t.Genesis.Time)
+	sendsBySlot, answersBySlot := map[time.Duration]time.Duration{}, map[time.Duration][]time.Duration{}
+	for number, latency := range latencies {
+		sentAt := offset + time.Duration(number)*interval
+		slotEnd := (sentAt + latency).Truncate(slot)
+		sendsBySlot[slotEnd] = cmp.Or(sendsBySlot[slotEnd], sentAt)
+		answersBySlot[slotEnd] = append(answersBySlot[slotEnd], sentAt+latency-slotEnd)
+	}
+	var line strings.Builder
+	for _, slotEnd := range slices.Sorted(maps.Keys(sendsBySlot))[1:] {
+		fmt.Fprintf(&line, " %d:", (slotEnd - slot - sendsBySlot[slotEnd]).Milliseconds())
+		for _, count := range []int{1, 50, 200, len(latencies)} {
+			answers := answersBySlot[slotEnd]
+			fmt.Fprintf(&line, "%d,", slices.Max(answers[:min(count, len(answers))]).Milliseconds())
+		}
+	}
+	t.Logf("blocks at %d/s:%s", time.Second/interval, &line)
 }
 
 // followInbox reads events until it has getExpectedCount, which is negative while the load runs.
