@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -272,7 +273,7 @@ func TestFileOfIDsEndsEachOpenPayment(t *testing.T) {
 		paidAmount   uint64
 	}{
 		{"first\nloan", app.ExitFailure, "is not a hold", 0},
-		{"first\nabsent", app.ExitUnknownOutcome, "1 of 2 payments are settled", 10_00},
+		{"first\nsecond ", app.ExitUnknownOutcome, "1 of 2 payments are settled", 10_00},
 		{"first\nsecond\nrejected", app.ExitFailure, "rejected_by_payee AC04", 20_00},
 		{"\uFEFFfirst\r\n\r\nsecond\r\nfirst\r\n", app.ExitSuccess, "2 of 2 payments are settled", 20_00},
 		{"", app.ExitSuccess, "0 of 0", 20_00},
@@ -285,6 +286,25 @@ func TestFileOfIDsEndsEachOpenPayment(t *testing.T) {
 		f.runCommand(app.ExitUsage, commandLine+f.payeeFlag)
 	}
 	f.requireOutput(app.ExitSuccess, "cancel --json"+idsFlag+f.payerFlag, `"ended_count": 1`)
+}
+
+func TestFalseBlockTimeDoesNotProlongAHold(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	falseTime := f.network.Now().Add(10 * time.Hour).UTC().Format(time.RFC3339)
+	f.editResponses("/v1/status", func(body string) string {
+		return regexp.MustCompile(`"block_time":"[^"]*"`).ReplaceAllString(body, `"block_time":"`+falseTime+`"`)
+	})
+	f.openPayment("order", "--amount 10 --hold 10m")
+	receipt := testnet.Must(f.node.Client.GetOutcome(t.Context(), "member-0", "order")).Receipt
+	if duration := receipt.Deadline.Time().Sub(receipt.BlockTime); duration < 9*time.Minute || duration > 10*time.Minute {
+		t.Errorf("the hold lasts %v, expected just under 10m", duration)
+	}
+}
+
+func TestHoldBeforeVersion5SendsNothing(t *testing.T) {
+	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version = 4 })
+	f.requireOutput(app.ExitUnknownOutcome, "transfer --to member-1 --amount 1 --id order --hold 1m"+f.formatKeyFlag(0), "need protocol version 5")
+	apitest.AssertEqual(t, "count of transactions", f.network.CountForwarded(), 0)
 }
 
 func TestResolutionsAreSignedOffline(t *testing.T) {

@@ -25,7 +25,7 @@ func (a *App) NewRun(c *Connection, member string, file *payment.File) run.Run {
 	progress := NewThrottle(PayProgressInterval)
 	onLookup := func(finishedCount, totalCount int) {
 		c.ResetTimeout()
-		progress.Do(func() { a.PrintNote("Checking for earlier payments: %d of %d rows", finishedCount, totalCount) })
+		progress.Do(func() { a.PrintNote("Looking up outcomes: %d of %d rows", finishedCount, totalCount) })
 	}
 	config := run.Config{Client: c.Client, Genesis: c.Config.Genesis, Member: member, OnLookup: onLookup}
 	return run.Run{Config: config, File: file}

@@ -1,17 +1,17 @@
 package paycmd
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"io"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/submit"
-	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/run"
+	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
 
@@ -33,17 +33,24 @@ type resolutionException struct {
 	Reason string `json:"reason,omitzero"`
 }
 
-// readIDsFile returns the sorted IDs in the file at path.
-func readIDsFile(path string) ([]string, error) {
-	isListed, err := readStream(app.ResolveInput(path), payment.ReadIDs)
-	delete(isListed, "")
-	ids := slices.Sorted(maps.Keys(isListed))
-	for index := 0; index < len(ids) && err == nil; index++ {
-		if err = types.ValidateID(ids[index]); err != nil {
-			err = fmt.Errorf("%s: %w", path, err)
+// maxResolvedIDs bounds the memory for the receipts of one command.
+const maxResolvedIDs = 1 << 18
+
+// readExactIDs returns the distinct lines of input that are not empty. It keeps spaces, which distinguish IDs.
+func readExactIDs(input io.Reader) (ids []string, _ error) {
+	isListed, scanner := map[string]bool{"": true}, bufio.NewScanner(table.DecodeText(input, nil))
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		id := scanner.Text()
+		if isListed[id] {
+			continue
+		} else if err := types.ValidateID(id); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		} else if len(ids) == maxResolvedIDs {
+			return nil, fmt.Errorf("the file has more than %d IDs: split it", maxResolvedIDs)
 		}
+		ids, isListed[id] = append(ids, id), true
 	}
-	return ids, err
+	return ids, scanner.Err()
 }
 
 // resolvePayments sends nothing if one of ids is not a payment that key may end.
