@@ -197,8 +197,9 @@ func (h *hub) sendGatewayRequest(path, body string) *exchange {
 		e.code = problem.Code
 		addCount("gateway problem "+e.code, 1)
 	}
-	if e.code == "internal" {
-		reportViolation("unexpected code internal", e, "%s", e.Answer)
+	// No node of the cluster lies to a client.
+	if e.code == "internal" || (e.code != "" && strings.Contains(e.Answer, "invalid response")) {
+		reportViolation("gateway error", e, "%s", e.Answer)
 	}
 	recordExchange(e)
 	return e

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
 )
 
@@ -66,6 +67,7 @@ func runHubs() {
 	for position, h := range hubs {
 		startLoops(&workers, *hubCount, func() { h.sendPayment(hubs[1-position]) })
 		startLoops(&workers, 1, h.injectGatewayFault)
+		startLoops(&workers, 1, h.readAccounts)
 		workers.Go(func() { h.followInbox("latest", true) })
 		workers.Go(func() { h.followInbox("", false) })
 	}
@@ -127,6 +129,32 @@ func isPaidAt(first *firstOutcome, height uint64) bool {
 	}
 	code, _, _ := first.getLatest(height)
 	return code.Status() == "settled"
+}
+
+// readAccounts reads the balances and a statement through a gateway.
+func (h *hub) readAccounts() {
+	defer time.Sleep(*slot)
+	e := h.sendGatewayRequest("/v1/balances", "")
+	if list := decodeAnswer[struct {
+		apitypes.AtBlock
+		Balances []apitypes.Balance
+	}](e); list != nil {
+		var accounts []types.Account
+		var totals, reserved []string
+		for _, balance := range list.Balances {
+			accounts, totals, reserved = append(accounts, balance.Account), append(totals, balance.Balance), append(reserved, balance.Reserved)
+		}
+		// A gateway may use a node of the previous release.
+		e.mayBeStale = *previousRelease != ""
+		checkBalances(e, list.AtBlock, nil, accounts, totals)
+		checkReserved(e, list.AtBlock, nil, accounts, reserved)
+	}
+	from, to, query := pickTimeRange()
+	account := pickRandom([]types.Account{pickQueueAccount(h.member), {Member: h.name, Number: 1}})
+	e = h.sendGatewayRequest(fmt.Sprintf("/v1/statement?%s&account=%v", query, account), "")
+	if actual := decodeAnswer[statement](e); actual != nil {
+		checkStatement(e, "gateway statement", actual, from, to, func(other types.Account) bool { return other == account })
+	}
 }
 
 func formatCustomer(amount uint64) string { return fmt.Sprintf("%s%d <&> é", customerMarker, amount) }
