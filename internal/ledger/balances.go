@@ -83,9 +83,6 @@ func (a *pageArray) isAllocated(offset uint32) bool {
 
 // editPage returns a page that the caller may change.
 func (a *pageArray) editPage(offset uint32) *page {
-	if offset >= a.countPages() {
-		a.growPages((offset + 1) * balancesPerPage)
-	}
 	edited := &a.chunks[offset/pagesPerChunk]
 	if *edited == &zeroChunk {
 		*edited = new(chunk)
@@ -114,10 +111,16 @@ func newBalanceTable() *balanceTable {
 	return t
 }
 
-// grow allocates capacity for the indexes below balanceCount, and for their entry counts. The other arrays grow on demand.
+// grow allocates capacity for the indexes below balanceCount, and for their entry counts. The other arrays grow by growToPage.
 func (t *balanceTable) grow(balanceCount uint32) {
 	t.arrays[stateproof.BalanceArray].growPages(balanceCount)
 	t.arrays[stateproof.CountArray].growPages(stateproof.MeasureArray(stateproof.CountArray, balanceCount))
+}
+
+// growToPage allocates capacity for a page of a sparse array.
+func (t *balanceTable) growToPage(pageIndex uint32) {
+	array, offset := t.locatePage(pageIndex)
+	array.growPages((offset + 1) * balancesPerPage)
 }
 
 // locatePage returns the array of a page, and the page's offset in it.
@@ -175,6 +178,9 @@ func (t *balanceTable) applyDeltas(deltas deltaList, sign int64) {
 	for group := range slices.Chunk(deltas, prefetchItems*deltaBytes) {
 		for position := range group.countRecords() {
 			index, _ := group.getRecord(position)
+			if index-stateproof.FirstRecordIndex < stateproof.FirstCountIndex-stateproof.FirstRecordIndex {
+				t.growToPage(index / balancesPerPage)
+			}
 			addresses = cacheline.Append(addresses, t.locateBalance(index))
 		}
 		addresses = addresses.Prefetch()

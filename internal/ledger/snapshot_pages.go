@@ -144,9 +144,8 @@ func (r *pageReader) readSparsePages(balances *balanceTable, balanceCount uint32
 		if pageIndex < minIndex || pageIndex >= stateproof.FirstCountPage || !hasIndex(pageIndex*balancesPerPage, balanceCount) {
 			return fmt.Errorf("data follows the last part: page %d is out of order or does not exist", pageIndex)
 		}
-		array, offset := balances.locatePage(pageIndex)
-		array.growPages((offset + 1) * balancesPerPage)
-		if err := r.readPage(array, offset); err != nil {
+		balances.growToPage(pageIndex)
+		if err := r.readPage(balances.locatePage(pageIndex)); err != nil {
 			return fmt.Errorf("page %d: %w", pageIndex, err)
 		}
 		minIndex = pageIndex + 1

@@ -47,25 +47,23 @@ const (
 	ArrayCount
 )
 
+const firstRecordPage, firstEventPage = FirstRecordIndex / ValuesPerPage, FirstEventIndex / ValuesPerPage
+
 // FirstPages has the index of each array's first page.
-var FirstPages = [ArrayCount]uint32{0, FirstRecordIndex / ValuesPerPage, FirstEventIndex / ValuesPerPage, FirstCountPage}
+var FirstPages = [ArrayCount]uint32{0, firstRecordPage, firstEventPage, FirstCountPage}
 
-// arraysByPrefix has the array for the highest 8 bits of an index.
-var arraysByPrefix = func() (arrays [256]uint8) {
-	for array, firstPage := range FirstPages {
-		for prefix := firstPage >> pagePrefixShift; prefix < uint32(len(arrays)); prefix++ {
-			arrays[prefix] = uint8(array)
-		}
-	}
-	return arrays
-}()
-
-const pagePrefixShift = 24 - valueIndexBits
-
-// LocatePage returns the array of a page, and the page's offset in it.
+// LocatePage returns the array of a page, and the page's offset in it. Every transfer calls it several times,
+// so it compares with constants, and tests the arrays of transfers first.
 func LocatePage(pageIndex uint32) (array, offset uint32) {
-	array = uint32(arraysByPrefix[uint8(pageIndex>>pagePrefixShift)]) % ArrayCount
-	return array, pageIndex - FirstPages[array]
+	switch {
+	case pageIndex < firstRecordPage:
+		return BalanceArray, pageIndex
+	case pageIndex >= FirstCountPage:
+		return CountArray, pageIndex - FirstCountPage
+	case pageIndex < firstEventPage:
+		return RecordArray, pageIndex - firstRecordPage
+	}
+	return ReservedArray, pageIndex - firstEventPage
 }
 
 // MeasureArray returns the number of values that array can have in a state with balanceCount balances.
