@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -82,6 +83,9 @@ func BenchmarkTransfersBesideOpenPayments(b *testing.B) {
 				ledgers := []*ledger.Ledger{w.newLedgerWithOpenPayments(b, 0, 0), w.newLedgerWithOpenPayments(b, benchmarkOpenPayments, payerCount)}
 				executeOnBoth := func(times []callTimes) {
 					batches := w.generateBatches(ledgers[0].Registry().Slot + 1)
+					// A collection would count for whichever ledger happens to run.
+					runtime.GC()
+					defer debug.SetGCPercent(debug.SetGCPercent(-1))
 					first := int(ledgers[0].Registry().Slot % 2)
 					for _, index := range []int{first, 1 - first} {
 						requireSettled(b, executeBatches(b, ledgers[index], times[index], batches))
@@ -170,6 +174,9 @@ func BenchmarkRestoreOpenPayments(b *testing.B) {
 		encoded := encodeSnapshot(snapshot)
 		var memory runtime.MemStats
 		runtime.GC()
+		start := time.Now()
+		runtime.GC()
+		collectionTime := time.Since(start)
 		runtime.ReadMemStats(&memory)
 		for b.Loop() {
 			restored := testnet.Must(ledger.OpenDeferred(w.Genesis, w.Scheme, nil, nil))
@@ -177,6 +184,7 @@ func BenchmarkRestoreOpenPayments(b *testing.B) {
 		}
 		b.ReportMetric(float64(len(encoded))/1e6, "snapshot-MB")
 		b.ReportMetric(float64(int(memory.HeapAlloc)-cap(encoded))/1e6, "live-MB")
+		b.ReportMetric(collectionTime.Seconds()*1000, "collection-ms")
 		runtime.KeepAlive(l)
 	})
 }
