@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -156,7 +157,15 @@ func (g *Gateway) findDeliveredPayment(ctx context.Context, cursor string) (deli
 	if cached, isCached := g.namesByCursor.Get(cursor); isCached {
 		return cached, nil
 	}
-	event, err := g.readEvent(ctx, parseEventPosition(cursor), func(event *client.Event) bool { return event.Cursor == cursor })
+	var event *client.Event
+	position := parseEventPosition(cursor)
+	if position.height > g.config.Genesis.CountSlots(time.Since(g.config.Genesis.Time)+time.Hour) {
+		return deliveredPayment{}, nil // A node would wait for that block.
+	}
+	err := g.confirmAbsence(ctx, func() (isFound bool, err error) {
+		event, err = g.readEvent(ctx, position, func(event *client.Event) bool { return event.Cursor == cursor })
+		return event != nil, err
+	})
 	if client.GetCode(err) == client.CodeInvalidRequest {
 		return deliveredPayment{}, nil
 	} else if event == nil || event.To.Member != g.member || !event.HasItem() || event.ItemKind.IsMessage() {

@@ -115,7 +115,7 @@ func (g *Gateway) parseReturnAmount(text string) (uint64, error) {
 // performAction returns the payment's latest result for a resolution, and otherwise the result of the return or
 // the message. An error is a refusal, after which this call has sent nothing.
 func (g *Gateway) performAction(ctx context.Context, a action) (run.Result, error) {
-	original, err := g.findPayment(a)
+	original, err := g.findPayment(ctx, a)
 	switch {
 	case err != nil:
 		return original, err
@@ -130,11 +130,15 @@ func (g *Gateway) performAction(ctx context.Context, a action) (run.Result, erro
 }
 
 // findPayment returns a result with the receipt of a payment for which the member may perform a.
-func (g *Gateway) findPayment(a action) (run.Result, error) {
+func (g *Gateway) findPayment(ctx context.Context, a action) (result run.Result, _ error) {
 	if err := a.payment.validate(); err != nil {
 		return run.Result{}, err
 	}
-	result, err := g.lookUpPayment(a.payment)
+	err := g.confirmAbsence(ctx, func() (isFound bool, err error) {
+		result, err = g.lookUpPayment(a.payment)
+		isRecallOfQueued := a.kind == actionRecall && result.Status == types.StatusQueued
+		return result.Status.IsFinal() || (result.Status.IsOpen() && (a.kind.finalStatus != "" || isRecallOfQueued)), err
+	})
 	switch receipt := result.Receipt; {
 	case err != nil:
 	case result.Reason == run.ReasonPruned:

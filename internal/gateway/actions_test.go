@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -159,4 +161,23 @@ func TestRecallsAndReturnsHappenOnce(t *testing.T) {
 		t.Errorf("the return does not quote the message m, its UETR and 4.00: %s", returned)
 	}
 	payer.requireBalance("member0/1", "100000000.00", "0.00")
+}
+
+func TestActionWaitsForANodeThatLags(t *testing.T) {
+	n := startNetwork(t)
+	var lookupCount atomic.Int64
+	payee := n.startGateway(1, n.useProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/outcomes" && lookupCount.Add(1) == 1 {
+			editJSON(response, func(answer *client.LookupResponse) {
+				answer.Lookups[0].Status, answer.Lookups[0].Receipt, answer.Finality = types.StatusUnknown, nil, nil
+			})
+		}
+	}))
+	n.startGateway(0).postPayment(`{"id": "a", "to": "member1", "amount": "1", "hold": "1m"}`).requireStatus(types.StatusReserved)
+	payee.postAction("member0/a/accept", "").requireStatus(types.StatusSettled)
+
+	// A hub's own MsgId can look like a cursor, also of a future block.
+	for _, messageID := range []string{"1:5", "999999999:5", "1:5-0123abcd"} {
+		payee.postPayment(formatStatusRequest(quoteMessage(messageID)+formatReferences("Orgnl", 1))).requireCodes(http.StatusOK, "PDNG AG09")
+	}
 }

@@ -18,9 +18,6 @@ const (
 	maxInboxPage     = 10_000
 	// minEventsPerRead lets a small page skip many of the member's own payments.
 	minEventsPerRead = 64
-	// inboxPollsPerSlot is how often a waiting reader asks a node for an event.
-	inboxPollsPerSlot = 40
-	minInboxPollDelay = 10 * time.Millisecond
 
 	cursorHeader = "Marrow-Cursor"
 	formatJSON   = "json"
@@ -100,7 +97,7 @@ func (g *Gateway) handleInbox(w http.ResponseWriter, r *api.Request) error {
 func (g *Gateway) waitForEvent(ctx context.Context, cursor string, end time.Time) bool {
 	ctx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	ticker := time.NewTicker(max(g.config.Genesis.SlotDuration()/inboxPollsPerSlot, minInboxPollDelay))
+	ticker := time.NewTicker(g.getPollDelay())
 	defer ticker.Stop()
 	for ctx.Err() == nil && !g.isDraining.Load() {
 		if page, err := g.config.Client.ListEvents(ctx, client.EventQuery{Member: g.member, Cursor: cursor, Limit: 1}); err != nil || len(page.Entries) > 0 {
@@ -122,27 +119,24 @@ func (g *Gateway) readInboxPage(ctx context.Context, query inboxQuery) (*InboxPa
 	if err != nil {
 		return nil, err
 	}
-	page := &InboxPage{Events: []InboxEvent{}, NextCursor: query.cursor, HasMore: list.NextCursor != ""}
-	converter := g.newEventConverter(query.format != formatJSON)
+	page := &InboxPage{NextCursor: query.cursor, HasMore: list.NextCursor != ""}
+	var selected []*client.Event
 	for index := range list.Entries {
-		if len(page.Events) == query.limit {
+		if len(selected) == query.limit {
 			page.HasMore = true
 			break
 		}
 		event := &list.Entries[index]
-		converted, err := converter.convertEvent(ctx, event)
-		if err != nil {
-			return nil, err
-		}
-		if page.NextCursor = event.GetResumeCursor(); converted != nil {
-			page.Events = append(page.Events, *converted)
+		if page.NextCursor = event.GetResumeCursor(); classifyEvent(event, g.member) != "" {
+			selected = append(selected, event)
 		}
 	}
 	if !page.HasMore {
 		page.NextCursor = cmp.Or(list.ResumeCursor, page.NextCursor)
 	}
-	g.metrics.unreadableDetails.Add(float64(converter.details.MissingKeyCount))
-	return page, nil
+	converter := &eventConverter{Gateway: g, writesISO: query.format != formatJSON, shiftsByHeight: map[uint64]uint64{}}
+	page.Events, err = converter.convertEvents(ctx, selected)
+	return page, err
 }
 
 // eventPosition is a parsed cursor. suffix names a successor network.

@@ -6,19 +6,30 @@ import (
 	"io"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/internal/payment/returns"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
+)
+
+const (
+	// maxConcurrentConversions share lookups. maxConcurrentOriginals of them read an event, which a node limits.
+	maxConcurrentConversions = 1024
+	maxConcurrentOriginals   = 16
 )
 
 // eventConverter converts the events of one page.
 type eventConverter struct {
 	*Gateway
-	details   *statement.DetailsReader
 	writesISO bool
+	originals *semaphore.Weighted
 	// shiftsByHeight has the difference between the indexes of a block's events and those of its items.
+	// Only the goroutine of convertEvents uses it.
 	shiftsByHeight map[uint64]uint64
 }
 
@@ -26,8 +37,47 @@ func (g *Gateway) newDetailsReader() *statement.DetailsReader {
 	return &statement.DetailsReader{Keyring: g.registry.Load().keyring}
 }
 
-func (g *Gateway) newEventConverter(writesISO bool) *eventConverter {
-	return &eventConverter{Gateway: g, details: g.newDetailsReader(), writesISO: writesISO, shiftsByHeight: map[uint64]uint64{}}
+// convertEvents converts those events concurrently that need a lookup, so that one member's recalls or returns
+// do not delay another's holds by a round trip each.
+func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Event) ([]InboxEvent, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentConversions)
+	c.originals = semaphore.NewWeighted(maxConcurrentOriginals)
+	results := make([]*InboxEvent, len(events))
+	var err error
+	for index := 0; index < len(events) && err == nil; index++ {
+		event := events[index]
+		convert := func() (err error) {
+			results[index], err = c.convertEvent(ctx, event)
+			return err
+		}
+		_, claimsReturn := (&types.Transfer{ID: event.ID, To: event.To, Memo: event.Memo}).ParseReturn()
+		if event.ItemKind.IsMessage() || (claimsReturn && classifyEvent(event, c.member) == EventPayment) {
+			group.Go(convert)
+		} else {
+			err = convert()
+		}
+	}
+	converted := make([]InboxEvent, 0, len(events))
+	err = cmp.Or(group.Wait(), err)
+	for _, result := range results {
+		if result != nil {
+			converted = append(converted, *result)
+		}
+	}
+	return converted, err
+}
+
+// lookUpShared is a returns.OutcomeSource whose single IDs join the lookups of other events.
+func (c *eventConverter) lookUpShared(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
+	if len(query.IDs) > 1 {
+		return c.config.Client.LookupOutcomes(ctx, query)
+	}
+	result, err := c.lookUpPayment(paymentName{query.Member, query.IDs[0]})
+	if result.Reason == run.ReasonPruned {
+		err = client.NewProblem(client.CodePruned, "%v", result.Cause)
+	}
+	return []client.Lookup{{ID: query.IDs[0], Status: result.Status, Receipt: result.Receipt}}, err
 }
 
 // classifyEvent returns "" for an event that the inbox omits. It leaves a return as a payment.
@@ -54,7 +104,7 @@ func classifyEvent(event *client.Event, member string) EventType {
 	return ""
 }
 
-// convertEvent returns nil for an event that the inbox omits. Nothing that another member sends makes it fail.
+// convertEvent returns nil for a message about a foreign payment. Nothing that another member sends makes it fail.
 func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) (*InboxEvent, error) {
 	converted := &InboxEvent{Type: classifyEvent(event, c.member), Cursor: event.GetResumeCursor(), Payment: Payment{
 		Member: event.From.Member, ID: event.ID, Status: cmp.Or(event.Status, types.StatusSettled), ReasonCode: event.ReasonCode,
@@ -62,8 +112,6 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 		Height: event.Height, BlockTime: event.BlockTime,
 	}}
 	switch converted.Type {
-	case "":
-		return nil, nil
 	case EventStatus:
 		if event.Status == types.StatusRejected {
 			converted.Reason = types.OutcomeRejectedByPayee.Reason()
@@ -72,16 +120,19 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 		payer, id := (&types.Transfer{Kind: event.ItemKind, From: event.From, To: event.To, Memo: event.Memo}).GetSubject()
 		converted.Original, converted.Amount, converted.Memo = &PaymentReference{payer, id}, "", ""
 	case EventPayment:
-		claim, err := returns.ConfirmEntry(ctx, c.config.Client.LookupOutcomes, c.config.Genesis.Decimals, event)
+		claim, err := returns.ConfirmEntry(ctx, c.lookUpShared, c.config.Genesis.Decimals, event)
 		if err != nil {
 			return nil, err
 		} else if claim.OriginalID != "" {
 			converted.Type, converted.ReasonCode, converted.Original = EventReturn, claim.Reason, &PaymentReference{c.member, claim.OriginalID}
 		}
 	}
-	decrypted, err := c.details.ReadDetails(event)
+	reader := c.newDetailsReader()
+	decrypted, err := reader.ReadDetails(event)
 	if err != nil {
 		return nil, err
+	} else if reader.MissingKeyCount > 0 {
+		c.metrics.unreadableDetails.Inc()
 	}
 	if converted.DetailsError = decrypted.GetCause(); converted.DetailsError == "" {
 		converted.Details = decrypted
@@ -210,9 +261,13 @@ func (c *eventConverter) describeOriginal(ctx context.Context, event *client.Eve
 		height, index = receipt.FirstHeight, receipt.FirstIndex
 	}
 	if receipt.Status == types.StatusSettled || receipt.Status.IsOpen() || receipt.FirstHeight != 0 {
+		if err := c.originals.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer c.originals.Release(1)
 		original, err := c.readItemEvent(ctx, event, paymentName{receipt.From.Member, receipt.ID}, height, index)
 		if original != nil {
-			decrypted, err := c.details.ReadDetails(original)
+			decrypted, err := c.newDetailsReader().ReadDetails(original)
 			return c.describePayment(original, decrypted), err
 		} else if client.GetCode(err) != client.CodePruned {
 			return nil, cmp.Or(err, client.ErrInvalidResponse)

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"marlowe.example/marrow/client"
@@ -68,20 +70,12 @@ func TestInboxFailsIfANodeChangesIt(t *testing.T) {
 		"omission": func(list *client.EntryList) { list.Entries = slices.Delete(list.Entries, 1, 2) },
 		"amount":   func(list *client.EntryList) { list.Entries[1].Amount = "9.00" },
 	} {
-		proxy := httputil.NewSingleHostReverseProxy(testnet.Must(url.Parse(n.Nodes[0].API)))
-		proxy.ModifyResponse = func(response *http.Response) error {
-			var list client.EntryList
-			if response.Request.URL.Path == "/v1/events" && json.NewDecoder(response.Body).Decode(&list) == nil {
-				edit(&list)
-				response.Header.Del("Content-Length")
-				response.Body = io.NopCloser(bytes.NewReader(testnet.Must(json.Marshal(list))))
-			}
-			return nil
-		}
-		server := httptest.NewServer(proxy)
-		t.Cleanup(server.Close)
 		t.Log(name)
-		hub := n.startGateway(1, func(config *Config) { config.Client = n.newClient(server.URL) })
+		hub := n.startGateway(1, n.useProxy(func(response *http.Response) {
+			if response.Request.URL.Path == "/v1/events" {
+				editJSON(response, edit)
+			}
+		}))
 		hub.getPath("/v1/inbox").requireAnswer(http.StatusServiceUnavailable, "invalid response")
 	}
 }
@@ -104,4 +98,45 @@ func TestInboxTrustsNoClaimOfASender(t *testing.T) {
 		t.Errorf("without a key the event is %+v, expected only a details_error", event)
 	}
 	keylessHub.getPath("/metrics").requireAnswer(http.StatusOK, `marrow_gateway_inbox_events_total{type="payment"} 3`)
+}
+
+func TestManyRecallsShareLookups(t *testing.T) {
+	const recallCount = 500
+	n := startNetwork(t)
+	var lookupCount atomic.Int64
+	hub := n.startGateway(1, n.useProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/outcomes" {
+			lookupCount.Add(1)
+		}
+	}))
+	var items []types.Transfer
+	for _, unknown := range newTransfers("unknown", 2, 1, recallCount) {
+		unknown.From, unknown.To = unknown.To, unknown.From
+		items = append(items, types.NewRecallRefusal(unknown, types.ReasonCode{'A'}, 1), types.NewReturn(unknown, 1))
+	}
+	n.sendItems(2, items...)
+	if hub.readEvents("", "", len(items)); lookupCount.Load() > recallCount {
+		t.Errorf("%d events took %d lookups, expected them to share", len(items), lookupCount.Load())
+	}
+}
+
+// useProxy makes a gateway reach the node through a proxy that calls edit with each response.
+func (n *testNetwork) useProxy(edit func(*http.Response)) func(*Config) {
+	proxy := httputil.NewSingleHostReverseProxy(testnet.Must(url.Parse(n.Nodes[0].API)))
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		edit(response)
+		return nil
+	}
+	server := httptest.NewServer(proxy)
+	n.t.Cleanup(server.Close)
+	return func(config *Config) { config.Client = n.newClient(server.URL) }
+}
+
+func editJSON[T any](response *http.Response, edit func(*T)) {
+	if document := new(T); response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(document) == nil {
+		edit(document)
+		response.Header.Del("Content-Length")
+		response.Body = io.NopCloser(bytes.NewReader(testnet.Must(json.Marshal(document))))
+	}
 }

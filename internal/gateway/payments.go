@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/identity"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
@@ -76,11 +77,17 @@ func (g *Gateway) convertRequest(request *PaymentRequest) (*payment.File, error)
 	err := cmp.Or(nameField("id", types.ValidateID(request.ID)), nameField("from", fromErr), nameField("to", toErr),
 		nameField("amount", amountErr), request.applyTerms(&transfer), g.fileOptions.CheckTransfer(&transfer))
 	file := payment.NewSignedFile([]types.Transfer{transfer}, nil)
-	if err == nil && len(request.Details) > 0 {
-		plaintext, encodingErr := request.Details.Encode()
-		file.Details, err = [][]byte{plaintext}, nameField("details", encodingErr)
+	if err != nil || len(request.Details) == 0 {
+		return file, err
 	}
-	return file, err
+	plaintext, err := request.Details.Encode()
+	// The ledger compares no details. Without the tag, a reused ID with the same amount would confirm another customer's payment.
+	memo := identity.FormatShortHash(request.ID, string(plaintext))
+	if request.Memo != "" {
+		memo = request.Memo + " " + memo
+	}
+	file.Details, file.Transfers[0].Memo = [][]byte{plaintext}, memo
+	return file, cmp.Or(nameField("details", err), nameField("memo, with the tag of the details", types.ValidateMemo(memo)))
 }
 
 func nameField(name string, err error) error {

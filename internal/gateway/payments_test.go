@@ -29,8 +29,8 @@ func TestJSONPaymentSettlesOnce(t *testing.T) {
 			t.Fatalf("the repeat has %+v, expected %+v", repeat.Payment, first.Payment)
 		}
 	}
-	for _, other := range []string{strings.Replace(body, "12.50", "12.51", 1), strings.Replace(body, "member1", "member2", 1)} {
-		second.postPayment(other).requireAnswer(http.StatusConflict, `"id_conflict"`, "12.50 from member0/1 to member1/0")
+	for _, other := range [][]string{{"12.50", "12.51"}, {"member1", "member2"}, {"Ann", "Bob"}} {
+		second.postPayment(strings.Replace(body, other[0], other[1], 1)).requireAnswer(http.StatusConflict, `"id_conflict"`, "12.50 from member0/1 to member1/0")
 	}
 	hub.postPayment(`{"id": "b", "to": "member1", "amount": "999999999"}`).requireAnswer(http.StatusOK, `"rejected"`, `"insufficient_funds"`, `"receipt"`)
 	hub.getPath("/v1/payments/c").requireStatus(types.StatusUnknown)

@@ -181,3 +181,43 @@ func (g *Gateway) requireVersion5(ctx context.Context) error {
 	}
 	return err
 }
+
+// confirmAbsence repeats find until it succeeds, or has failed at a block that is later than this call.
+// The hub may have learned of a payment from another gateway, whose node is ahead.
+func (g *Gateway) confirmAbsence(ctx context.Context, find func() (isFound bool, _ error)) error {
+	if isFound, err := find(); isFound || err != nil {
+		return err
+	}
+	current := make(chan error, 1)
+	go func() {
+		_, err := g.currentBlocks.submitInput(struct{}{})
+		current <- err
+	}()
+	for {
+		select {
+		case err := <-current:
+			if err == nil {
+				_, err = find()
+			}
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(g.getPollDelay()):
+			if isFound, err := find(); isFound || err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// getPollDelay returns the interval at which a request asks a node again for something that a new block may have.
+func (g *Gateway) getPollDelay() time.Duration {
+	const pollsPerSlot, minDelay = 40, 10 * time.Millisecond
+	return max(g.config.Genesis.SlotDuration()/pollsPerSlot, minDelay)
+}
+
+func (g *Gateway) waitForCurrentBlock(waiters []struct{}) ([]struct{}, error) {
+	ctx, cancel := g.limitDuration(g.lifetime)
+	defer cancel()
+	return waiters, g.config.Client.WaitForCurrentBlock(ctx)
+}
