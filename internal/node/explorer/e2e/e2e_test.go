@@ -180,7 +180,7 @@ func startOpenPaymentsNode(t *testing.T) {
 	network.FinalizeBlock(network.SignWithLifetime(time.Minute, payments...))
 	accept := types.NewAccept("member-1", "member-0", "accepted", 1)
 	reject := types.NewReject("member-1", "member-0", "rejected", testnet.Must(types.ParseReasonCode("AC04")), 1)
-	network.FinalizeBlock(network.SignTransfers(1, 1, accept, reject), network.SignTransfers(0, 1, types.NewCancel("member-0", "canceled", 1)))
+	network.FinalizeBlock(network.SignTransfers(1, 1, accept, reject, types.NewAccept("member-1", "member-0", "absent", 1)), network.SignTransfers(0, 1, types.NewCancel("member-0", "canceled", 1)))
 	t.Setenv("MARROW_OPEN_PAYMENTS_NODE", node.URL)
 	t.Setenv("MARROW_ACCEPT_ID", accept.ID)
 }

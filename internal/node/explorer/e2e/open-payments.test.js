@@ -43,6 +43,8 @@ test('a payment shows how it has ended', async (context) => {
   await clickLink(page, '2');
   await waitForHeading(page, 'Block 2');
   assert.equal(await readField(page, 'Closed'), '4');
+  assert.ok((await readColumn(page, 'Amount')).includes('Accept'));
+  assert.ok((await readColumn(page, 'Reason')).includes('Unknown payment'));
 });
 
 test('a resolution links to its payment, and shows no amount', async (context) => {

@@ -6,6 +6,7 @@ import {
 import { listSigners } from '../conflict.js';
 import { renderEntries } from '../entries.js';
 import { abbreviateHash, formatName, formatNumber, formatTime } from '../format.js';
+import { getItemKind, isPaymentReceipt } from './transfer.js';
 
 const formatCount = (block, name) => (block.counts ? formatNumber(block.counts[name]) : '–');
 
@@ -49,8 +50,8 @@ const renderRejections = (rejections) => renderStackedTable(rejections, [
   ['Reference', ({ member, id }) => renderLink('transfer', { member, id }, renderUserText(id)), 'text'],
   ['From', ({ from, member }) => (from ? renderAccountLink(from) : renderMemberLink(member))],
   ['To', ({ to }) => to && renderAccountLink(to)],
-  ['Amount', ({ amount, operation }) => (operation ? formatName(operation.kind) : formatNumber(amount)), 'number'],
-  ['Reason', ({ reason }) => formatName(reason)],
+  ['Amount', (receipt) => (isPaymentReceipt(receipt) ? formatNumber(receipt.amount) : formatName(getItemKind(receipt))), 'number'],
+  ['Reason', ({ reason, status }) => formatName(reason ?? status)],
 ], 'No rejected transfers.');
 
 export async function renderBlock(parameters) {

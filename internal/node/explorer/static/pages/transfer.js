@@ -14,7 +14,9 @@ const EXPLANATION_BY_STATUS = {
   queued: 'The payment waits for funds until its deadline. It is not paid yet.',
 };
 
-const PAYMENT_KINDS = ['transfer', 'hold', 'queued_transfer'];
+export const getItemKind = ({ operation, kind = 'transfer' }) => operation?.kind ?? kind;
+
+export const isPaymentReceipt = (receipt) => ['transfer', 'hold', 'queued_transfer'].includes(getItemKind(receipt));
 
 /** Links to the payment that the `receipt` of a resolution or a recall is about. */
 const renderSubjectLink = ({ kind, from, to, memo }) =>
@@ -27,10 +29,10 @@ export async function renderTransfer(parameters) {
   const member = parameters.member ?? await fetchValidatorMember(validator);
   const { status, receipt, disputed } = await fetchDocument(['members', member, 'outcome'], { id });
   const kind = receipt?.operation ? 'operation' : receipt?.kind ?? 'transfer';
-  const isPayment = PAYMENT_KINDS.includes(kind);
   const title = renderTitle(`${formatName(kind)} `, renderBadge(disputed ? 'disputed' : status));
   const identity = { ID: renderUserText(receipt?.id ?? id), Member: renderMemberLink(member), 'On this branch': disputed && formatName(status) };
   if (!receipt) return [title, renderCard('', renderFields(identity), renderNote(EXPLANATION_BY_STATUS[status]))];
+  const isPayment = isPaymentReceipt(receipt);
   return [
     title,
     isPayment && renderTiles({ From: renderAccountLink(receipt.from), To: renderAccountLink(receipt.to), Amount: formatNumber(receipt.amount) }),
