@@ -9,7 +9,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const maxBatchSize = types.MaxTransfersPerTransaction / (1 + types.MaxSecondaryIDs)
+const (
+	maxBatchSize = types.MaxTransfersPerTransaction / (1 + types.MaxSecondaryIDs)
+	// These bound a batch's turn, so that a client that does not read delays no other for long.
+	baseTurnDuration     = 5 * time.Millisecond
+	turnDurationPerInput = 100 * time.Microsecond
+)
 
 // batcher combines the inputs of concurrent requests, so that they share one signature, request and proof.
 //
@@ -27,9 +32,9 @@ type batcher[Input, Output any] struct {
 
 	mutex sync.Mutex
 	open  *batch[Input, Output]
-	// waiting has the batches that are not resumed yet, oldest first. isResuming says that the requests of another are.
-	waiting    []*batch[Input, Output]
-	isResuming bool
+	// waiting has the batches that are not resumed yet, oldest first. answering, unless nil, has its turn.
+	waiting   []*batch[Input, Output]
+	answering *batch[Input, Output]
 }
 
 type batch[Input, Output any] struct {
@@ -40,17 +45,35 @@ type batch[Input, Output any] struct {
 	err                   error
 	isFinished, isOverdue bool
 	resumed               chan struct{}
-	// resumedCount counts the inputs whose goroutines have run since resumed was closed.
-	resumedCount atomic.Int64
+	// answeredCount counts the inputs that have ended their turn.
+	answeredCount atomic.Int64
 }
 
 // submitInput waits for the output of input. It ignores the end of its request, whose limits thus also bound the batches.
 func (b *batcher[Input, Output]) submitInput(input Input) (Output, error) {
+	output, endTurn, err := b.submitWithTurn(input)
+	endTurn()
+	return output, err
+}
+
+// submitWithTurn is submitInput that delays the later batches, briefly, until the caller has answered and calls endTurn.
+// Otherwise the frames of their answers would overtake its own.
+func (b *batcher[Input, Output]) submitWithTurn(input Input) (_ Output, endTurn func(), _ error) {
 	current, index := b.addInput(input)
-	if <-current.resumed; current.resumedCount.Add(1) == int64(len(current.inputs)) {
-		b.updateAndResume(func() { b.isResuming = false })
-	}
-	return current.outputs[index], current.err
+	<-current.resumed
+	return current.outputs[index], func() {
+		if current.answeredCount.Add(1) == int64(len(current.inputs)) {
+			b.endTurn(current)
+		}
+	}, current.err
+}
+
+func (b *batcher[Input, Output]) endTurn(answered *batch[Input, Output]) {
+	b.updateAndResume(func() {
+		if b.answering == answered {
+			b.answering = nil
+		}
+	})
 }
 
 func (b *batcher[Input, Output]) addInput(input Input) (_ *batch[Input, Output], index int) {
@@ -88,12 +111,14 @@ func (b *batcher[Input, Output]) processBatch(closed *batch[Input, Output]) {
 func (b *batcher[Input, Output]) updateAndResume(update func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if update(); b.isResuming {
+	if update(); b.answering != nil {
 		return
 	}
 	index := slices.IndexFunc(b.waiting, func(candidate *batch[Input, Output]) bool { return candidate.isFinished })
-	if b.isResuming = index == 0 || (index > 0 && b.waiting[index].isOverdue); b.isResuming {
-		close(b.waiting[index].resumed)
-		b.waiting = slices.Delete(b.waiting, index, index+1)
+	if index == 0 || (index > 0 && b.waiting[index].isOverdue) {
+		next := b.waiting[index]
+		b.answering, b.waiting = next, slices.Delete(b.waiting, index, index+1)
+		time.AfterFunc(baseTurnDuration+time.Duration(len(next.inputs))*turnDurationPerInput, func() { b.endTurn(next) })
+		close(next.resumed)
 	}
 }

@@ -33,6 +33,8 @@ const (
 	DefaultTimeout = 30 * time.Second
 	// DefaultInstantTimeout is that of SEPA Instant.
 	DefaultInstantTimeout = 7 * time.Second
+	// readInterval is shorter than a node's, because the two add up.
+	readInterval = 4 * time.Millisecond
 	// drainTimeout is how long a shutdown waits for the requests that have sent something.
 	drainTimeout = 8 * time.Second
 )
@@ -129,6 +131,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.metrics = newMetrics(g)
 	g.front = api.NewFront(api.FrontConfig{
 		Title: "Marrow gateway", Logger: config.Logger, Token: config.Token, TLS: config.TLS, ReportProblem: g.reportProblem,
+		ReadInterval: readInterval,
 	})
 	g.registerRoutes()
 	return g, nil

@@ -34,7 +34,9 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 	}
 	var results []run.Result
 	if refusal == nil {
-		results, refusal = g.settleFile(ctx, file)
+		turn := newAnswerTurn(options)
+		defer turn.sendAnswer(w)
+		results, refusal = g.settleFile(ctx, file, turn)
 	}
 	if refusal != nil && g.canVoidMessage(ctx, file) {
 		g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()

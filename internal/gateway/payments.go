@@ -55,7 +55,9 @@ func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []
 	if err != nil {
 		return err
 	}
-	results, err := g.settleFile(ctx, file)
+	turn := newAnswerTurn(options)
+	defer turn.sendAnswer(w)
+	results, err := g.settleFile(ctx, file, turn)
 	if err != nil {
 		return err
 	}

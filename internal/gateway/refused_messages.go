@@ -33,7 +33,7 @@ func (g *Gateway) voidMessage(ctx context.Context, file *payment.File, cause err
 		transfer.From, transfer.To, transfer.Details, transfer.SecondaryIDs = own, own, "", types.SecondaryIDs{}
 		transfer.Kind, transfer.Terms = types.ItemHold, types.Terms{Deadline: voidDeadline}
 	}
-	results, err := g.settleFile(ctx, file)
+	results, err := g.settleFile(ctx, file, nil)
 	for index := range results {
 		if isVoid(results[index].Receipt) {
 			results[index] = newVoidResult(results[index].Receipt, cause)

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
@@ -57,14 +59,37 @@ func (g *Gateway) settleBatch(files []*payment.File) ([]run.Result, error) {
 	return r.Results, err
 }
 
+// answerTurn is a request's part of its batch's turn to answer.
+type answerTurn struct{ end func() }
+
+// newAnswerTurn returns nil for a request that may wait further.
+func newAnswerTurn(options answerOptions) *answerTurn {
+	if options.waitsForFinal {
+		return nil
+	}
+	return new(answerTurn)
+}
+
+// sendAnswer sends what w has, and ends the turn. t may be nil.
+func (t *answerTurn) sendAnswer(w http.ResponseWriter) {
+	if t != nil && t.end != nil {
+		api.FlushAnswer(w)
+		t.end()
+	}
+}
+
 // settleFile returns one result per transfer of file. One without an outcome is unknown, with the cause.
 // An error is a refusal, after which this call has sent nothing.
-func (g *Gateway) settleFile(ctx context.Context, file *payment.File) (results []run.Result, refusal error) {
+func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answerTurn) (results []run.Result, refusal error) {
 	var err error
 	current, startedAt := g.registry.Load(), time.Now()
 	if len(file.Transfers) == 1 && (file.Details == nil || g.isRecent(current)) && current.prepareTransfers(file, []int{0}) == nil {
 		results = make([]run.Result, 1)
-		results[0], err = g.payments.submitInput(file)
+		if turn == nil {
+			results[0], err = g.payments.submitInput(file)
+		} else {
+			results[0], turn.end, err = g.payments.submitWithTurn(file)
+		}
 	} else {
 		// A repeat gets its outcome even if the payment could not be sent now.
 		r := run.Run{Config: g.runConfig, File: file}
@@ -114,7 +139,7 @@ func newUnknownResult(cause error) run.Result {
 
 // settleItem is settleFile for a transfer without details.
 func (g *Gateway) settleItem(ctx context.Context, item types.Transfer) (run.Result, error) {
-	results, err := g.settleFile(ctx, payment.NewSignedFile([]types.Transfer{item}, nil))
+	results, err := g.settleFile(ctx, payment.NewSignedFile([]types.Transfer{item}, nil), nil)
 	if err != nil {
 		return run.Result{}, err
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"sync"
@@ -30,6 +31,8 @@ type pacedReader struct {
 	socket io.Reader
 	// isPaced is safe for concurrent use.
 	isPaced func() bool
+	// interval, unless 0, replaces readInterval.
+	interval time.Duration
 	// buffer is nil unless the last read from socket was paced. unread is its remainder.
 	buffer    *[coalescedBytes]byte
 	unread    []byte
@@ -46,7 +49,8 @@ func (r *pacedReader) Read(destination []byte) (int, error) {
 		if r.buffer == nil {
 			r.buffer = new([coalescedBytes]byte)
 		} else if r.readBytes < minBulkReadBytes {
-			time.Sleep(readInterval - time.Duration(time.Now().UnixNano())%readInterval)
+			interval := cmp.Or(r.interval, readInterval)
+			time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
 		}
 		r.readBytes, r.err = r.socket.Read(r.buffer[:])
 		r.unread = r.buffer[:r.readBytes]

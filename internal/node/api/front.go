@@ -49,6 +49,8 @@ type FrontConfig struct {
 	MaxConnections int
 	MaxMemoryBytes int64
 	Explorer       http.Handler
+	// ReadInterval, unless 0, replaces the interval at which a busy connection reads.
+	ReadInterval time.Duration
 	// ReportProblem converts an error for the client, and counts it.
 	ReportProblem func(error) *apitypes.Problem
 }

@@ -142,3 +142,10 @@ func WriteAnswer(w http.ResponseWriter, status int, mediaType string, body []byt
 	w.WriteHeader(status)
 	_, _ = w.Write(body) // A write fails only if the client is gone.
 }
+
+// FlushAnswer returns once the connection has what the handler of an Operation has written, if anything.
+func FlushAnswer(w http.ResponseWriter) {
+	if e, isExchange := w.(*exchange); isExchange && e.hasBufferedData {
+		_ = e.FlushError() // It fails only if the client is gone.
+	}
+}

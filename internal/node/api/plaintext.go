@@ -53,7 +53,7 @@ func newPlaintextConnection(socket *connection, config *tls.Config) *plaintextCo
 	if config != nil {
 		p.Conn = tls.Server(recordReader{socket}, config)
 	}
-	socket.plaintext, socket.reader = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced}
+	socket.plaintext, socket.reader = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced, interval: socket.listener.readInterval}
 	p.writer.connection = p.Conn
 	return p
 }
