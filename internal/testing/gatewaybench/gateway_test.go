@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -250,6 +251,10 @@ func getQuantileMilliseconds(sorted []time.Duration, fraction float64) float64 {
 
 // BenchmarkSingleMessages ignores b.N: run it with -benchtime 1x.
 func BenchmarkSingleMessages(b *testing.B) {
+	// A collection among the generator's waiting requests would count as the gateway's delay.
+	const maxGeneratorBytes = 8 << 30
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(maxGeneratorBytes)
 	t := startTestBed(b)
 	key := t.ResolvePath(t.Members[0].Key)
 	if *usesToken {
