@@ -88,6 +88,10 @@ Two smaller changes, each from one run:
 The node scans the group twice instead of buffering it, and resumes inside one from the start of its block. The client accepts two ascending sequences.
 `grouped` is in no leaf, so it also checks that a debit cannot come once with the flag and once without.
 
+The first version assumed that a balance plus a group's credits fits in 64 bits. An independent check queued 2^64 - 1 minor units in a cycle between two accounts of one member.
+Both settled, the running balance wrapped, and `marrow audit` failed on that block for good. Gridlock resolution now leaves out amounts whose sum could overflow.
+A budget per payee would have allowed larger amounts, but anyone could have used it up with payments that never settle.
+
 ## Cost for plain transfers
 
 The commit before open payments against this one, alternately three times on two exclusive cores:

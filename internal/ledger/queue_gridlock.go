@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/assert"
@@ -34,6 +35,8 @@ func (e *Execution) resolveGridlock() {
 	// The account at position 0 stands for all payees without a prefix.
 	accounts := make([]gridlock.Account, len(prefixes)+1)
 	payments := make([]gridlock.Payment, 0, min(e.rules.MaxGridlockPayments, e.state.open.countRecords()))
+	// Queued amounts are not backed by the supply. This bound keeps a balance plus all credits of the group within 64 bits.
+	maxAmount := (math.MaxUint64 - e.ledger.supply) / uint64(e.rules.MaxGridlockPayments)
 	var addresses cacheline.Addresses
 	for position, prefix := range prefixes {
 		if position%prefetchPrefixes == 0 {
@@ -42,7 +45,7 @@ func (e *Execution) resolveGridlock() {
 		start := len(payments)
 		for _, slot := range prefix.slots {
 			record := e.view.readRecord(slot)
-			if e.isExpired(record.deadline) {
+			if e.isExpired(record.deadline) || record.amount > maxAmount {
 				break
 			}
 			payments = append(payments, gridlock.Payment{Payee: positions[record.payee], Amount: record.amount})
