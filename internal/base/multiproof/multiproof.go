@@ -6,6 +6,7 @@ package multiproof
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/crypto/merkle"
@@ -20,7 +21,8 @@ var ErrInvalid = errors.New("leaves and Merkle multiproof do not match the root"
 // overwrites. getNode returns the node at index in level, where 0 is the leaves.
 func Build(indexes []uint32, leafCount uint32, getNode func(level, index int) [32]byte) []byte {
 	slices.Sort(indexes)
-	proof := []byte{}
+	// Each leaf needs about one node for each level in which it shares no parent with another.
+	proof := make([]byte, 0, nodeBytes*len(indexes)*bits.Len(uint(leafCount)/uint(max(len(indexes), 1))/2))
 	for level, width := 0, leafCount; width > 1; level, width = level+1, width-width/2 {
 		indexes = slices.Compact(indexes)
 		for position, index := range indexes {

@@ -29,9 +29,9 @@ func TestOnlyUninterruptedRefusalsByTheNodeCauseAWarning(t *testing.T) {
 		monitor, now := new(refusalMonitor), time.Unix(0, 0)
 		for _, err := range test.errs {
 			if now = now.Add(3 * time.Second); err == nil {
-				monitor.recordResponse(now, &apitypes.SubmitResponse{Results: make([]apitypes.Result, 1)})
+				monitor.recordResponse(func() time.Time { return now }, &apitypes.SubmitResponse{Results: make([]apitypes.Result, 1)})
 			}
-			monitor.recordError(now, err)
+			monitor.recordError(func() time.Time { return now }, err)
 		}
 		if detail := monitor.describeRefusals(now.Add(test.idleTime), time.Second); (detail != "") != test.isExpected {
 			t.Errorf("%s: the warning is %q", name, detail)

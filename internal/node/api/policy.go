@@ -122,7 +122,7 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 	}
 	if err != nil {
 		if p == s.policies.submit {
-			s.refusals.recordError(s.config.Now(), err)
+			s.refusals.recordError(s.config.Now, err)
 		}
 		s.writeProblem(w, err)
 		return

@@ -26,8 +26,8 @@ type refusalMonitor struct {
 	lastProblem     *apitypes.Problem
 }
 
-// recordError ignores an err that is nil or the client's.
-func (m *refusalMonitor) recordError(now time.Time, err error) {
+// recordError ignores an err that is nil or the client's. It then saves the system call of getTime.
+func (m *refusalMonitor) recordError(getTime func() time.Time, err error) {
 	if err == nil || errors.Is(err, context.Canceled) {
 		return
 	}
@@ -37,6 +37,7 @@ func (m *refusalMonitor) recordError(now time.Time, err error) {
 	} else if !problem.IsRetryable() {
 		return
 	}
+	now := getTime()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.count == 0 || now.Sub(m.lastAt) > refusalLifetime {
@@ -45,7 +46,7 @@ func (m *refusalMonitor) recordError(now time.Time, err error) {
 	m.count, m.lastAt, m.lastProblem = m.count+1, now, problem
 }
 
-func (m *refusalMonitor) recordResponse(now time.Time, response *apitypes.SubmitResponse) {
+func (m *refusalMonitor) recordResponse(getTime func() time.Time, response *apitypes.SubmitResponse) {
 	for index := range response.Results {
 		if response.Results[index].Error == nil {
 			m.mutex.Lock()
@@ -54,7 +55,7 @@ func (m *refusalMonitor) recordResponse(now time.Time, response *apitypes.Submit
 			return
 		}
 	}
-	m.recordError(now, response.Results[0].Error)
+	m.recordError(getTime, response.Results[0].Error)
 }
 
 // describeRefusals returns "" unless the node refuses all payments.

@@ -49,7 +49,7 @@ func (s *Server) checkCapacity(e *exchange, prefix []byte) (err error) {
 		sample := sampleTransactions(prefix, sampledTransactionCount)
 		err = s.config.Ingress.CheckCapacity(sample, len(prefix) >= minBulkRequestBytes)
 	}
-	s.refusals.recordError(s.config.Now(), err)
+	s.refusals.recordError(s.config.Now, err)
 	return err
 }
 
@@ -103,10 +103,10 @@ func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
 		err = cmp.Or(s.checkUndisputed(response.Height), s.checkClientVersion(r))
 	}
 	if err != nil {
-		s.refusals.recordError(s.config.Now(), err)
+		s.refusals.recordError(s.config.Now, err)
 		return nil, err
 	}
-	s.refusals.recordResponse(s.config.Now(), response)
+	s.refusals.recordResponse(s.config.Now, response)
 	if countOverloaded(response) == len(response.Results) {
 		return nil, response.Results[0].Error
 	}
