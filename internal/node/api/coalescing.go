@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,9 @@ const (
 	coalescedBytes = 16 << 10
 	// A read of minBulkReadBytes is part of an upload, which is not paced.
 	minBulkReadBytes = coalescedBytes / 2
+	// A socket has a standing queue once minBacklogReads consecutive paced reads, over minBacklogDuration, have not emptied it.
+	minBacklogReads    = 16
+	minBacklogDuration = 300 * time.Millisecond
 )
 
 var coalescingBuffers = sync.Pool{New: func() any { return new([coalescedBytes]byte) }}
@@ -38,12 +42,27 @@ type pacedReader struct {
 	unread    []byte
 	readBytes int
 	err       error
+	// fullReadCount counts the consecutive reads that have filled buffer, the first at fullSince.
+	fullReadCount int
+	fullSince     time.Time
+	// hasStandingQueue is safe for concurrent use.
+	hasStandingQueue atomic.Bool
+}
+
+func (r *pacedReader) recordRead(isFull bool) {
+	if r.fullReadCount++; !isFull {
+		r.fullReadCount = 0
+	} else if r.fullReadCount == 1 {
+		r.fullSince = time.Now()
+	}
+	r.hasStandingQueue.Store(r.fullReadCount >= minBacklogReads && time.Since(r.fullSince) >= minBacklogDuration)
 }
 
 func (r *pacedReader) Read(destination []byte) (int, error) {
 	if len(r.unread) == 0 && r.err == nil {
 		if !r.isPaced() {
 			r.buffer = nil
+			r.recordRead(false)
 			return r.socket.Read(destination)
 		}
 		if r.buffer == nil {
@@ -54,6 +73,7 @@ func (r *pacedReader) Read(destination []byte) (int, error) {
 		}
 		r.readBytes, r.err = r.socket.Read(r.buffer[:])
 		r.unread = r.buffer[:r.readBytes]
+		r.recordRead(r.readBytes == coalescedBytes)
 	}
 	count := copy(destination, r.unread)
 	if r.unread = r.unread[count:]; len(r.unread) > 0 {

@@ -96,3 +96,32 @@ func TestPacedReaderDelaysOnlySmallReadsAndLosesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASocketThatStaysFullHasAStandingQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		readCount    int
+		readDuration time.Duration
+		expected     bool
+	}{
+		"long backlog":  {2 * minBacklogReads, minBacklogDuration / minBacklogReads, true},
+		"fast upload":   {100, minBacklogDuration / 200, false},
+		"after a pause": {minBacklogReads / 2, time.Second, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			socket := bytes.NewReader(make([]byte, test.readCount*coalescedBytes+1))
+			reader, buffer := pacedReader{socket: socket, isPaced: func() bool { return true }}, make([]byte, coalescedBytes)
+			for range test.readCount {
+				time.Sleep(test.readDuration)
+				if _, err := reader.Read(buffer); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if actual := reader.hasStandingQueue.Load(); actual != test.expected {
+				t.Errorf("%s: hasStandingQueue is %t, expected %t", name, actual, test.expected)
+			}
+			if _, err := reader.Read(buffer); err != nil || reader.hasStandingQueue.Load() {
+				t.Errorf("%s: the read that empties the socket returned %v, or left a standing queue", name, err)
+			}
+		})
+	}
+}

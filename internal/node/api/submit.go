@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// minBulkRequestBytes is about 75 single transfers.
 	minBulkRequestBytes     = 16 << 10
 	sampledTransactionCount = 8
+	// queuedRequestsPerAdmission leaves some goodput to a client whose connection never empties.
+	queuedRequestsPerAdmission = 8
 )
 
 // encodedTransaction defers a base64 error, so that it refuses one transaction and not the request.
@@ -44,6 +47,10 @@ func (s *Server) checkCapacity(e *exchange, prefix []byte) (err error) {
 	if e.attempt = s.refusedBodies.describeAttempt(e.request, prefix); e.attempt.isRetry {
 		sizeBytes := base64.StdEncoding.DecodedLen(max(int(e.request.ContentLength), len(prefix)))
 		err = s.config.Ingress.AdmitRetry(sampleTransactions(prefix, 1), sizeBytes)
+	}
+	// A node that admits all that it can read refuses nothing, and the excess waits in the sockets without a bound.
+	if err == nil && e.connection != nil && e.connection.reader.hasStandingQueue.Load() && rand.IntN(queuedRequestsPerAdmission) > 0 {
+		err = s.config.Ingress.RefuseQueued(sampleTransactions(prefix, 1))
 	}
 	if err == nil && s.config.Ingress.IsFull() {
 		sample := sampleTransactions(prefix, sampledTransactionCount)

@@ -10,7 +10,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var errNoSpareCapacity = apitypes.NewProblem(apitypes.CodeOverloaded, "new requests leave no capacity for this retry")
+var (
+	errNoSpareCapacity = apitypes.NewProblem(apitypes.CodeOverloaded, "new requests leave no capacity for this retry")
+	errStandingQueue   = apitypes.NewProblem(apitypes.CodeOverloaded, "requests queue on this connection, because they arrive faster than the node reads them")
+)
 
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
@@ -35,14 +38,28 @@ func (in *Ingress) countExcessBytes() int {
 // AdmitRetry returns the problem overloaded unless the node has spare capacity for the retry of a refused submission.
 // That has about sizeBytes of transactions, and starts with sample.
 func (in *Ingress) AdmitRetry(sample [][]byte, sizeBytes int) error {
-	var first types.RawTransaction
-	if len(sample) > 0 && !first.ParseHead(sample[0]) {
-		first = types.RawTransaction{} // The admission reports a malformed transaction.
-	}
+	first := parseFirstHead(sample)
 	if ledger.CountsAsOperation(&first) || in.config.Quota.AdmitRetry(string(first.Member), sizeBytes) {
 		return nil
 	}
 	return errNoSpareCapacity
+}
+
+// RefuseQueued returns the problem overloaded for a submission that starts with sample, unless that is an operation.
+func (in *Ingress) RefuseQueued(sample [][]byte) error {
+	if first := parseFirstHead(sample); ledger.CountsAsOperation(&first) {
+		return nil
+	}
+	in.config.Quota.RecordRefusal()
+	return errStandingQueue
+}
+
+// parseFirstHead returns the zero value for a malformed transaction, which the admission reports.
+func parseFirstHead(sample [][]byte) (first types.RawTransaction) {
+	if len(sample) > 0 {
+		first, _ = parseHead(sample[0])
+	}
+	return first
 }
 
 // CheckCapacity lets a server refuse a submission that starts with sample before decoding it.
