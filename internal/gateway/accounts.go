@@ -173,7 +173,7 @@ func (g *Gateway) handleStatement(w http.ResponseWriter, r *api.Request) error {
 		err = output.Flush()
 	}
 	if err != nil && response.hasStarted {
-		g.reportProblem(err)
+		g.metrics.countProblem(convertError(err).Code)
 		panic(http.ErrAbortHandler) // The hub must not take a truncated statement for a whole one.
 	}
 	return err

@@ -66,7 +66,8 @@ func (g *Gateway) handleInbox(w http.ResponseWriter, r *api.Request) error {
 	page, err := g.readInboxPage(ctx, query)
 	// Without a wait, a reader still skips the member's own payments, for a bounded time.
 	for skipEnd := time.Now().Add(time.Second); err == nil && len(page.Events) == 0; {
-		if query.cursor = page.NextCursor; !(page.HasMore && time.Now().Before(skipEnd)) && !g.waitForEvent(ctx, query.cursor, waitEnd) {
+		isSkipping := page.HasMore && time.Now().Before(skipEnd)
+		if query.cursor = page.NextCursor; !isSkipping && !g.waitForEvent(ctx, query.cursor, waitEnd) {
 			break
 		}
 		page, err = g.readInboxPage(ctx, query)

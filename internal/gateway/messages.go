@@ -39,7 +39,7 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 		results, refusal = g.settleFile(ctx, file, turn)
 	}
 	if refusal != nil && g.canVoidMessage(ctx, file) {
-		g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()
+		g.metrics.countProblem(codeRefusedMessage)
 		results, refusal = g.voidMessage(ctx, file, refusal)
 	}
 	if refusal != nil {

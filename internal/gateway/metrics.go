@@ -70,6 +70,8 @@ func newMetrics(g *Gateway) *gatewayMetrics {
 	return m
 }
 
+func (m *gatewayMetrics) countProblem(code client.Code) { m.problems.WithLabelValues(string(code)).Inc() }
+
 func (m *gatewayMetrics) countOutcomes(results ...run.Result) {
 	for index := range results {
 		m.outcomes.WithLabelValues(string(results[index].Status)).Inc()

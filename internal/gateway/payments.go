@@ -29,7 +29,7 @@ func parseAnswerOptions(r *api.Request) (answerOptions, error) {
 // handleSubmission selects the format by the body, because many clients send a default Content-Type.
 func (g *Gateway) handleSubmission(ctx context.Context, w http.ResponseWriter, r *api.Request) error {
 	options, err := parseAnswerOptions(r)
-	switch content := bytes.TrimLeft(r.Content, " \t\r\n"); {
+	switch content := bytes.TrimLeft(r.Content, "\ufeff \t\r\n"); {
 	case err != nil:
 		return err
 	case len(content) == 0:

@@ -24,7 +24,7 @@ func TestJSONPaymentSettlesOnce(t *testing.T) {
 	if _, err := verify.New(n.Genesis).VerifyDocument(testnet.Must(json.Marshal(first.Receipt))); err != nil || first.Receipt.Height != first.Height {
 		t.Fatalf("the receipt of height %d does not verify: %v", first.Height, err)
 	}
-	for _, response := range []testResponse{second.postPayment(body), second.getPath("/v1/payments/a%2F1"), payee.getPath("/v1/payments/member0/a%2F1")} {
+	for _, response := range []testResponse{second.postPayment("\ufeff" + body), second.getPath("/v1/payments/a%2F1"), payee.getPath("/v1/payments/member0/a%2F1")} {
 		if repeat := response.requireStatus(types.StatusSettled); repeat.Payment != first.Payment {
 			t.Fatalf("the repeat has %+v, expected %+v", repeat.Payment, first.Payment)
 		}

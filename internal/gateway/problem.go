@@ -38,7 +38,7 @@ func newWrongStatus(format string, arguments ...any) *client.Problem {
 // reportProblem converts err for the hub, and counts it. It logs no error that can quote a request.
 func (g *Gateway) reportProblem(err error) *client.Problem {
 	problem := convertError(err)
-	g.metrics.problems.WithLabelValues(string(problem.Code)).Inc()
+	g.metrics.countProblem(problem.Code)
 	return problem
 }
 

@@ -85,7 +85,7 @@ func (g *Gateway) refuseMessage(ctx context.Context, w http.ResponseWriter, file
 	if err != nil {
 		result = iso20022.Result{Status: types.StatusPending, Reason: fmt.Sprintf("%v; an earlier message may have paid it: %v", cause, err)}
 	}
-	g.metrics.problems.WithLabelValues(string(codeRefusedMessage)).Inc()
+	g.metrics.countProblem(codeRefusedMessage)
 	return writeDocument(w, http.StatusUnprocessableEntity, mediaTypeXML, func(output io.Writer) error {
 		return file.Message.WriteGroupStatus(output, result)
 	})
