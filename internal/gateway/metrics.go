@@ -70,7 +70,9 @@ func newMetrics(g *Gateway) *gatewayMetrics {
 	return m
 }
 
-func (m *gatewayMetrics) countProblem(code client.Code) { m.problems.WithLabelValues(string(code)).Inc() }
+func (m *gatewayMetrics) countProblem(code client.Code) {
+	m.problems.WithLabelValues(string(code)).Inc()
+}
 
 func (m *gatewayMetrics) countOutcomes(results ...run.Result) {
 	for index := range results {

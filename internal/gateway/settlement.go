@@ -103,8 +103,12 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 		results = r.Results
 	}
 	for index := range results {
+		result := &results[index]
+		if file.Message == nil || result.Status != types.StatusSettled {
+			result.BuildReceipt() // A status report of a settled payment needs none.
+		}
 		// An expiry is final only for this gateway's signature.
-		if result := &results[index]; !result.Status.HasReceipt() && result.Status != run.StatusRefused && result.Reason == "" {
+		if !result.Status.HasReceipt() && result.Status != run.StatusRefused && result.Reason == "" {
 			*result = newUnknownResult(err)
 		}
 	}

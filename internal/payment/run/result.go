@@ -44,6 +44,15 @@ type Result struct {
 	IsDuplicate bool
 	// Receipt is set for an open payment, and by a lookup with Config.KeepsReceipts.
 	Receipt *types.Receipt
+	// outcome is set by a submission with Config.KeepsReceipts.
+	outcome *client.Outcome
+}
+
+// BuildReceipt sets r.Receipt after a submission with Config.KeepsReceipts, if its outcome has one.
+func (r *Result) BuildReceipt() {
+	if r.Receipt == nil && r.outcome != nil {
+		r.Receipt = r.outcome.Receipt()
+	}
 }
 
 func (r *Result) isDecided() bool { return r.Status != types.StatusUnknown || r.Reason != "" }

@@ -224,7 +224,7 @@ func (r *Run) sendTransfers(ctx context.Context, key crypto.Signer, indexes []in
 			contestedIndexes = append(contestedIndexes, index)
 		}
 		if r.KeepsReceipts {
-			r.Results[index].Receipt = outcome.Receipt()
+			r.Results[index].outcome = outcome
 		}
 	}
 	if err != nil {

@@ -39,7 +39,6 @@ func (r *Run) mayPredateVersion5(ctx context.Context) bool {
 }
 
 // SendLatest is SendRemaining with the latest outcome of each repeated payment, where a node answers with the first.
-// It requires KeepsReceipts.
 func (r *Run) SendLatest(ctx context.Context, key crypto.Signer) error {
 	sentAt := time.Now()
 	if err := r.SendRemaining(ctx, key, nil); err != nil {
