@@ -20,6 +20,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"marlowe.example/marrow/internal/base/recentset"
 	"marlowe.example/marrow/internal/base/throttle"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -96,6 +97,7 @@ type Client struct {
 	// Reads succeed while submissions are refused, so they have their own throttle.
 	readThrottle    *throttle.Throttle
 	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]
+	refusedCalls    atomic.Pointer[recentset.Set]
 	// verifiedHeight is the highest height with a verified finality proof. No
 	// node below it answers this client, so a failover never undoes a transfer.
 	verifiedHeight atomic.Uint64

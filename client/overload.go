@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/recentset"
 	"marlowe.example/marrow/internal/base/throttle"
 	"marlowe.example/marrow/types"
 )
@@ -14,6 +15,7 @@ const (
 	minRequestsPerSecond = 10
 	minThrottlePeriod    = time.Second
 	maxSubmitThrottles   = 4096
+	refusalSlotCount     = 1 << 16
 	// retriesIndex replaces the node's index in the key of the throttle for retries, which move between nodes.
 	retriesIndex = -1
 )
@@ -55,6 +57,8 @@ type submissionLoad struct {
 	cost   float64
 	// hasOperation exempts the first attempt, because a node has a separate limit for operations.
 	hasOperation bool
+	// isRepeatedCall says that an earlier call with these transactions has ended with the problem overloaded.
+	isRepeatedCall bool
 }
 
 // describeLoad keeps the admissions of small requests from paying for as many large ones.
@@ -72,13 +76,30 @@ func describeLoad(transactions []*outgoing) submissionLoad {
 	return load
 }
 
+// locateRefusal returns the entry that is present if the last call that started with first has ended as overloaded.
+// Until isOverloaded has been true once, that is the zero value.
+func (c *Client) locateRefusal(first *outgoing, isOverloaded bool) recentset.Entry {
+	if isOverloaded && c.refusedCalls.Load() == nil {
+		c.refusedCalls.CompareAndSwap(nil, recentset.New(refusalSlotCount))
+	}
+	if refused := c.refusedCalls.Load(); refused != nil {
+		return refused.Locate(first.raw.Signature()[:])
+	}
+	return recentset.Entry{}
+}
+
 // throttleNewRequest calls send, unless the attempt is a new request beyond what its node admits. It then fails as the
 // node would. A retry has waited for its own throttle, and a node admits the repeat of a pending request.
 func (c *Client) throttleNewRequest(current *attempt, load submissionLoad, send func() error) error {
 	if current.followsOverload || current.followsAdmission || load.hasOperation {
 		return send()
 	}
-	limit := c.getSubmitThrottle(throttleKey{current.index, load.member})
+	key := throttleKey{current.index, load.member}
+	if load.isRepeatedCall {
+		// The retries of a caller with its own policy must not take the place of new requests either.
+		key.nodeIndex, current.followsOverload = retriesIndex, true
+	}
+	limit := c.getSubmitThrottle(key)
 	if !limit.TryAcquire(load.cost) {
 		return errThrottled
 	}

@@ -144,7 +144,8 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		return err
 	}
 	retryCount, load := 0, describeLoad(unfinished)
-	retries := c.getSubmitThrottle(throttleKey{retriesIndex, load.member})
+	load.isRepeatedCall = c.locateRefusal(unfinished[0], false).IsPresent()
+	first, retries := unfinished[0], c.getSubmitThrottle(throttleKey{retriesIndex, load.member})
 	err := c.retryWithThrottle(ctx, retries, load.cost, func(current *attempt) error {
 		sent := unfinished
 		completed = nil
@@ -156,6 +157,11 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		}
 		return err
 	})
+	isOverloaded := GetCode(err) == CodeOverloaded
+	if isOverloaded {
+		first = unfinished[0]
+	}
+	c.locateRefusal(first, isOverloaded).SetPresent(isOverloaded)
 	for _, transaction := range unfinished {
 		*transaction.result = transaction.describeResult()
 	}

@@ -138,20 +138,33 @@ func TestLargeTransactionIsRefusedByItsFirstItem(t *testing.T) {
 
 func TestClientSendsAFullNodeLittleOfItsMembersExcess(t *testing.T) {
 	const callCount = 2000
-	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) }
+	var isFull atomic.Bool
+	isFull.Store(true)
+	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) || !isFull.Load() }
 	network, node := startNode(t, apitest.Options{HasCapacity: hasCapacity})
 	transport := &countingTransport{RoundTripper: client.NewTransport(nil)}
 	c := network.NewClient(client.Config{URLs: []string{node.URL}, MaxAttempts: 1, Transport: transport})
 	defer c.Close()
-	transaction := network.SignTransfer(0, 3, "excess", 1, 0)
-	for range callCount {
-		_, err := c.Submit(t.Context(), transaction)
-		apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeOverloaded)
+	submitExcess := func(sign func(index int) []byte) {
+		transport.count.Store(0)
+		for index := range callCount {
+			_, err := c.Submit(t.Context(), sign(index))
+			apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeOverloaded)
+		}
+		if sentCount := transport.count.Load(); sentCount > callCount/2 {
+			t.Errorf("the client has sent %d of %d requests, expected at most half", sentCount, callCount)
+		}
 	}
-	if sentCount := transport.count.Load(); sentCount > callCount/2 {
-		t.Errorf("the client has sent %d of %d requests, expected at most half", sentCount, callCount)
-	}
+	repeated := network.SignTransfer(0, 3, "repeated", 1, 0)
+	submitExcess(func(int) []byte { return repeated })
 	testnet.Must(c.Submit(t.Context(), network.SignTransfer(1, 3, "other member", 1, 0)))
+	isFull.Store(false)
+	// All calls but the first were retries, so they have left the limit of new requests unused.
+	for index := range 100 {
+		testnet.Must(c.Submit(t.Context(), network.SignTransfer(0, 3, fmt.Sprint("new ", index), 1, 0)))
+	}
+	isFull.Store(true)
+	submitExcess(func(index int) []byte { return network.SignTransfer(0, 3, fmt.Sprint("excess ", index), 1, 0) })
 }
 
 type countingTransport struct {

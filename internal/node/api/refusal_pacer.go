@@ -48,7 +48,7 @@ func (p refusalPacer) paceAnswer(
 	ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error,
 ) {
 	cost, isOverloaded := 1+float64(sizeBytes)/bytesPerRefusal, apitypes.GetCode(err) == apitypes.CodeOverloaded
-	if attempt.recordAnswer(isOverloaded); isOverloaded {
+	if attempt.refusal.SetPresent(isOverloaded); isOverloaded {
 		ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
 		defer cancel()
 		if attempt.isRetry {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/recentset"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/ingress"
 	"marlowe.example/marrow/internal/node/limiter"
@@ -62,7 +63,7 @@ type Server struct {
 	policies      policies
 	metrics       *metrics
 	refusals      refusalMonitor
-	refusedBodies refusalMemory
+	refusedBodies *recentset.Set
 	readWorkers   *limiter.Limiter
 	feedWriters   *semaphore.Weighted
 	feedChunks    *lru.Cache[feedRange, func() (feedChunk, error)]
@@ -80,7 +81,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, genesisHash: config.Genesis.Hash(),
-		refusedBodies: newRefusalMemory(),
+		refusedBodies: recentset.New(refusalSlotCount),
 		cursorSuffix:  apitypes.FormatCursorSuffix(config.Genesis),
 		feedWriters:   semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
 		readWorkers:   limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),

@@ -79,8 +79,11 @@ func (l *delayLimit) addSample(sample delaySample) (isLate bool) {
 	switch {
 	case l.overloadBlockCount == 0 || (!l.isActive() && l.lateBlockCount < minLateBlocks):
 		l.limitBytes = 0
-	case isLate:
+	case isLate && sample.wasFull:
 		l.limitBytes = limitBytes
+	case isLate:
+		// What was delivered shows the demand, and not the capacity.
+		l.limitBytes = max(int(ratio*float64(l.limitBytes)), limitBytes)
 	default:
 		l.limitBytes = max(l.limitBytes, limitBytes)
 	}
