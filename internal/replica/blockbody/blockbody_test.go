@@ -32,6 +32,26 @@ func TestOutlineMustMatchItsHeader(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOutlineForExecutionOmitsLaterOutcomes(t *testing.T) {
+	source := testchain.New(testnet.New(testnet.Config{}))
+	hold := types.Transfer{ID: "hold", From: testnet.NewAccount(0, 0), To: testnet.NewAccount(1, 0), Amount: 1, Kind: types.ItemHold}
+	hold.Deadline = types.NewDeadline(source.ComputeExpiry(1))
+	accept := types.NewAccept(hold.To.Member, hold.From.Member, hold.ID, 1)
+	block := source.AppendBlock(source.SignTransfers(0, 1, hold), source.SignTransfers(1, 1, accept)).Block
+	for _, maxInlineBytes := range []int{0, block.CountBatchBytes()} {
+		outline := NewOutline(block, maxInlineBytes).OmitLaterOutcomes()
+		if len(outline.Results.Later) != 0 || len(block.Results.Later) != 1 {
+			t.Fatalf("the outline has %d later outcomes and its block %d, expected 0 and 1", len(outline.Results.Later), len(block.Results.Later))
+		}
+		if executionErr, storageErr := outline.CheckForExecution(), outline.CheckBody(); executionErr != nil || storageErr == nil {
+			t.Errorf("the errors are %v for execution and %v for storage, expected only the second", executionErr, storageErr)
+		}
+		if outline.Batches, outline.BatchHashes = block.Batches[:1], nil; outline.CheckForExecution() == nil {
+			t.Error("an outline without results and without its last batch was accepted")
+		}
+	}
+}
+
 func TestPieceMustBeAPrefixOfTheRequestedBatches(t *testing.T) {
 	hashes := []types.Hash{sha256.Sum256([]byte("ab")), sha256.Sum256([]byte("c"))}
 	for name, test := range map[string]struct {

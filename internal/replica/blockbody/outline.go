@@ -26,6 +26,25 @@ func NewOutline(block *types.Block, maxInlineBytes int) Outline {
 	return outline
 }
 
+// OmitLaterOutcomes returns o for a peer that will execute the block, and so computes its results. It omits them if they have
+// later outcomes: those are about as large as the batches, and would all travel over one connection.
+func (o Outline) OmitLaterOutcomes() Outline {
+	if len(o.Results.Later) > 0 {
+		o.Block = &types.Block{Header: o.Header, Votes: o.Votes, Batches: o.Batches}
+	}
+	return o
+}
+
+// CheckForExecution is CheckBody that also accepts the result of OmitLaterOutcomes. The caller must not use the results.
+func (o *Outline) CheckForExecution() error {
+	if o.Results.CountLeaves() > 0 || o.Header.OutcomeCount == 0 || !o.Header.Rules().HasOpenPayments {
+		return o.CheckBody()
+	}
+	withoutResults := Outline{Block: new(*o.Block), BatchHashes: o.BatchHashes}
+	withoutResults.Header.ResultsHash = o.Results.Hash()
+	return withoutResults.CheckBody()
+}
+
 // Code defines the binary layout.
 func (o *Outline) Code(c *codec.Coder) {
 	if c.IsDecoding() {

@@ -170,7 +170,7 @@ func (c *cluster) requireHistory(node *testNode, slotCount time.Duration) {
 			read = node.store.ReadBlock
 		}
 		proof := testnet.Must(node.store.ReadFinalityProof(height))
-		blockErr := verifyHashChain([]blockbody.Outline{{Block: testnet.Must(read(height))}}, expected.Hash, hasBody)
+		blockErr := verifyHashChain([]blockbody.Outline{{Block: testnet.Must(read(height))}}, expected.Hash, selectBodyCheck(hasBody))
 		if err := proof.Verify(c.source.Scheme, c.source.GenesisHash, set); err != nil || blockErr != nil || proof.ProvenHeader().Hash() != expected.Hash {
 			c.t.Fatalf("block %d or its proof is wrong: %v, %v", height, blockErr, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
+	"marlowe.example/marrow/internal/replica/blockbody"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -77,7 +78,7 @@ func (v *historyVerifier) checkStoredHash(height uint64, hash types.Hash) error 
 // verifyBlocks checks the hash chain that ends with lastHash, the bodies unless
 // isPruned, and the certificates on each block. child may be nil.
 func (v *historyVerifier) verifyBlocks(fetched *blockRange, lastHash types.Hash, child *types.Block, isPruned bool) ([]blockstore.HistoryBlock, error) {
-	if err := verifyHashChain(fetched.blocks, lastHash, !isPruned); err != nil {
+	if err := verifyHashChain(fetched.blocks, lastHash, selectBodyCheck(!isPruned)); err != nil {
 		return nil, err
 	}
 	verified := make([]blockstore.HistoryBlock, len(fetched.blocks))
@@ -120,4 +121,12 @@ func (v *historyVerifier) buildCertificateChecks(header *types.Header, child *ty
 		return nil, fmt.Errorf("no certificate justifies source round %d of block %d", child.Header.SourceRound, child.Header.Height)
 	}
 	return justification.BuildChecks(v.ctx.GenesisHash, set)
+}
+
+// selectBodyCheck returns the check of blocks that are stored without execution, or nil unless hasBodies is set.
+func selectBodyCheck(hasBodies bool) func(*blockbody.Outline) error {
+	if !hasBodies {
+		return nil
+	}
+	return (*blockbody.Outline).CheckBody
 }

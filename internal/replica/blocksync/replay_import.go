@@ -31,7 +31,7 @@ func (r *replay) verifyRange(planned *replayRange, isFirst bool) {
 			return errors.Join(
 				checkAgainstCheckpoint(checkpoint, set.Era(), last, fetched.historyPath),
 				fetched.proof.Verify(r.ctx.Scheme, r.ctx.GenesisHash, set),
-				verifyHashChain(fetched.blocks, last.Hash(), true),
+				verifyHashChain(fetched.blocks, last.Hash(), (*blockbody.Outline).CheckForExecution),
 			)
 		}, func(err error) {
 			switch planned.isVerifying = false; {
@@ -108,14 +108,14 @@ func (r *replay) finishImport(imported *replayRange, err error) {
 }
 
 // verifyHashChain checks that blocks end with lastHash and that each is the parent
-// of the next. It checks their votes, and their bodies if hasBodies.
-func verifyHashChain(blocks []blockbody.Outline, lastHash types.Hash, hasBodies bool) error {
+// of the next. It checks their votes, and their bodies with checkBody unless that is nil.
+func verifyHashChain(blocks []blockbody.Outline, lastHash types.Hash, checkBody func(*blockbody.Outline) error) error {
 	for _, block := range slices.Backward(blocks) {
 		if block.Header.Hash() != lastHash || block.Votes.Hash() != block.Header.VotesHash {
 			return fmt.Errorf("header or votes of block %d do not match the finalized hash %v", block.Header.Height, lastHash)
 		}
-		if hasBodies {
-			if err := block.CheckBody(); err != nil {
+		if checkBody != nil {
+			if err := checkBody(&block); err != nil {
 				return fmt.Errorf("block %d: %w", block.Header.Height, err)
 			}
 		}

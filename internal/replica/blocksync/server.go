@@ -78,8 +78,10 @@ func (s *server) readBlocks(request *blocksRequest) (*blockRange, error) {
 			break
 		}
 		outline := blockbody.NewOutline(block, s.tuning.MaxInlineBytes)
+		if sizeBytes += outline.EstimateBytes() + block.CountBatchBytes(); !request.isBackfill {
+			outline = outline.OmitLaterOutcomes()
+		}
 		result.blocks = append(result.blocks, outline)
-		sizeBytes += outline.EstimateBytes() + block.CountBatchBytes()
 		if sizeBytes >= targetResponseBytes || (block.Header.EndsEra && !request.isBackfill) {
 			break
 		}

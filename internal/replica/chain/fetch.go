@@ -103,7 +103,7 @@ func checkOutline(outline *blockbody.Outline, expected types.Hash) error {
 	if actual := outline.Header.Hash(); actual != expected {
 		return fmt.Errorf("block has hash %v, expected %v", actual, expected)
 	}
-	return outline.CheckBody()
+	return outline.CheckForExecution()
 }
 
 func (f *Fetcher) isObsolete(fetch *candidateFetch) bool {
@@ -176,7 +176,7 @@ func (f *Fetcher) serveCandidate(_ wire.Peer, hash *types.Hash, respond func(cod
 		if len(f.outlines) == MaxUnfinalizedDepth {
 			clear(f.outlines)
 		}
-		f.outlines[*hash] = new(blockbody.NewOutline(block, f.ctx.Tuning().Fetch.MaxInlineBytes))
+		f.outlines[*hash] = new(blockbody.NewOutline(block, f.ctx.Tuning().Fetch.MaxInlineBytes).OmitLaterOutcomes())
 	}
 	respond(f.outlines[*hash])
 }
@@ -188,6 +188,6 @@ func (f *Fetcher) serveStoredCandidate(hash types.Hash, respond func(codec.Value
 		if err != nil {
 			return nil
 		}
-		return new(blockbody.NewOutline(block, maxInlineBytes))
+		return new(blockbody.NewOutline(block, maxInlineBytes).OmitLaterOutcomes())
 	})
 }

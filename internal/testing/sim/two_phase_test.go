@@ -24,7 +24,7 @@ func TestTwoPhasePayments(t *testing.T) {
 				PayeeDelay: time.Second + noticeDelay, AnswersPerTransaction: *answersPerTransaction, Limits: Limits{CoreCount: *wanCoreCount},
 				Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
 				Fault:    "cut", FailsLeader: true, FailureDelay: Slot*time.Duration(10-seed%10)/10 - Slot/100,
-				BaselineDuration: 15 * time.Second, FaultDuration: 8 * time.Second,
+				BaselineDuration: 15 * time.Second, FaultDuration: 8 * time.Second, RecoveryDuration: 12 * time.Second,
 			}
 			if *printsPeakBlocks {
 				config.Blocks = t.Output()
@@ -35,7 +35,7 @@ func TestTwoPhasePayments(t *testing.T) {
 				from, until, maxP99 time.Duration
 			}{
 				{"before", -config.BaselineDuration, -openDuration, 5 * time.Second},
-				{"failure", -openDuration, config.FaultDuration, 7 * time.Second},
+				{"failure", -openDuration, config.FaultDuration + config.RecoveryDuration, 7 * time.Second},
 			} {
 				p99, startsAt := result.FindWorstInterval(period.from, period.until)
 				t.Logf("%d %s: p99 %.3f s from %v; answers: %s", seed, period.name, p99.Seconds(), startsAt,
@@ -43,6 +43,9 @@ func TestTwoPhasePayments(t *testing.T) {
 				if p99 > period.maxP99 {
 					t.Errorf("%s: p99 of the 10 s from %v is %v, the limit is %v", period.name, startsAt, p99, period.maxP99)
 				}
+			}
+			if t.Logf("%d catch-up: %v", seed, result.CatchUpTime); !result.HasCaughtUp {
+				t.Errorf("the site has not caught up %v after its return", result.CatchUpTime)
 			}
 			if *printsPeakBlocks {
 				t.Log("\n" + result.FormatTraffic())
