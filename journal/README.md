@@ -7,6 +7,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [One node under many clients](api-load.md)
 - [The cost of one request](api-request-cost.md)
 - [An archive that completes itself](archive-repair.md)
+- [The cost of an attestation on an archive node](attestation-cost.md)
 - [Backup and restore as commands](backup-and-restore.md)
 - [Block store: one journal on the voting path](block-store.md)
 - [BLS verification](bls-verification.md)
@@ -63,6 +64,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Who may add stake](new-stake.md)
 - [Outdated nodes and clients](outdated-nodes-and-clients.md)
 - [The backlog of a burst](overload-backlog.md)
+- [Overload: end the excess at its sender, and keep blocks on time](overload-delay.md)
 - [Overload, floods and halts](overload.md)
 - [Packed batches: columns instead of a posting per item](packed-batches.md)
 - [Partitions among 640 validators](partitions-at-scale.md)

@@ -2,7 +2,7 @@
 
 After a burst, its refused transfers are retried, and they competed with new ones: a burst of 10 s delayed everything for
 53 s. The targets are a refusal at once, goodput within 10% of its peak, and a normal p99 within 10 s of the burst's end.
-**With real processes, the first two are missed, and the third narrowly.**
+**With real processes, the first two were missed, and the third narrowly.** [A later entry](overload-delay.md) continues.
 
 ## Retries get what new requests leave
 
