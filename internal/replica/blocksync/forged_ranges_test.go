@@ -88,6 +88,19 @@ func TestBackfillRefusesAnInvalidRecordedCertificate(t *testing.T) {
 	}
 }
 
+func TestBackfillRefusesABlockWithoutItsResults(t *testing.T) {
+	t.Parallel()
+	source := testchain.New(testNetwork)
+	finalized := source.AppendBlock(source.SignTransfer(0, 1, "payment", 1, 1))
+	node, complete := newCluster(t, 1, source).startNodes(1, 0)[0], finalized.Block
+	for _, block := range []*types.Block{complete, {Header: complete.Header, Votes: complete.Votes, Batches: complete.Batches}} {
+		fetched := &blockRange{blocks: []blockbody.Outline{{Block: block}}, proof: *finalized.Proof}
+		if _, err := node.backfill.verifier.verifyBlocks(fetched, finalized.Hash, nil, false); (err == nil) != (block == complete) {
+			t.Errorf("a block with %d of 1 outcomes has the error %v", len(block.Results.Outcomes), err)
+		}
+	}
+}
+
 func TestBackfillRefusesAnEraProofWithAnInvalidSignature(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, getTestChain())
