@@ -18,6 +18,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/node/api"
@@ -58,6 +59,8 @@ type Config struct {
 	// InstantTimeout is the time from the AccptncDtTm of an instant payment to the deadline of its hold.
 	InstantTimeout time.Duration
 
+	// ConfirmsNewMessages states that no release before protocol version 5 has paid a message that was created since.
+	ConfirmsNewMessages bool
 	// OwnsProcess lets the gateway schedule the collections of garbage.
 	OwnsProcess bool
 
@@ -70,7 +73,10 @@ type Config struct {
 type Gateway struct {
 	config Config
 	member string
-	front  *api.Front
+	// cursorSuffix ends each cursor of the network.
+	cursorSuffix string
+	tagger       detailsTagger
+	front        *api.Front
 	// runConfig and fileOptions are those that "marrow pay" would have.
 	runConfig   run.Config
 	fileOptions payment.Options
@@ -105,6 +111,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	config.Timeout, config.InstantTimeout = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.InstantTimeout, DefaultInstantTimeout)
 	config.TimeZone = cmp.Or(config.TimeZone, time.UTC)
 	g := &Gateway{config: config, signer: &monitoredSigner{Signer: config.Key, logger: config.Logger}}
+	g.cursorSuffix = apitypes.FormatCursorSuffix(config.Genesis)
 	if err := g.identifyMember(ctx); err != nil {
 		return nil, err
 	}
@@ -112,6 +119,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, fmt.Errorf("the source account is %v, but the key signs for member %q", source, g.member)
 	}
 	g.runConfig = run.Config{Client: config.Client, Genesis: config.Genesis, Member: g.member, KeepsReceipts: true, AcceptsPruned: true}
+	g.runConfig.ConfirmationRemedy = "if the hub creates no message again that 'marrow pay' has paid, start the gateway with --confirm-new-messages"
 	options := &g.fileOptions
 	options.Source, options.IsSourceStated = cmp.Or(config.Source, types.Account{Member: g.member}), config.Source.Member != ""
 	options.Decimals, options.Directory = config.Genesis.Decimals, config.Directory

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -209,7 +210,7 @@ func (c *eventConverter) buildNotice(
 	switch {
 	case original != nil:
 		notice.ID, notice.Amount = event.ID, converted.Amount
-		notice.Original, err = c.describeOriginal(ctx, event, original)
+		notice.Original, err = c.describeOriginal(ctx, original)
 	case converted.Type != EventStatus:
 		c.namesByCursor.Add(event.Cursor, newDeliveredPayment(event, decrypted))
 	case event.To.Member == c.member:
@@ -234,44 +235,41 @@ func writeMessage(output io.Writer, converted *InboxEvent, event *client.Event, 
 	return iso20022.WriteCreditTransfer(output, notice.Original)
 }
 
-// readItemEvent returns the member's event for the leaf of id at height and index. reference supplies the cursors' suffix.
-func (c *eventConverter) readItemEvent(ctx context.Context, reference *client.Event, name paymentName, height uint64, index uint32) (*client.Event, error) {
-	start := eventPosition{height, uint64(index), parseEventPosition(reference.Cursor).suffix}
-	return c.readEvent(ctx, start, func(event *client.Event) bool { return event.From.Member == name.payer && event.ID == name.id })
+// readItemEvent returns the member's event for the leaf of name at height and index.
+func (g *Gateway) readItemEvent(ctx context.Context, name paymentName, height uint64, index uint32) (*client.Event, error) {
+	start := eventPosition{height, uint64(index), g.cursorSuffix}
+	event, err := g.readEvent(ctx, start, func(event *client.Event) bool { return event.From.Member == name.payer && event.ID == name.id })
+	if event == nil && err == nil {
+		err = fmt.Errorf("%w: block %d lacks the event of ID %q", client.ErrInvalidResponse, height, name.id)
+	}
+	return event, err
 }
 
 // findFirstCursor returns the cursor of the event with which the payment of the later event has opened.
 func (c *eventConverter) findFirstCursor(ctx context.Context, later *client.Event) (string, error) {
 	shift, isKnown := c.shiftsByHeight[later.FirstHeight]
 	if !isKnown {
-		first, err := c.readItemEvent(ctx, later, paymentName{later.From.Member, later.ID}, later.FirstHeight, later.FirstIndex)
-		if first == nil {
-			return "", cmp.Or(err, client.ErrInvalidResponse)
+		first, err := c.readItemEvent(ctx, paymentName{later.From.Member, later.ID}, later.FirstHeight, later.FirstIndex)
+		if err != nil {
+			return "", err
 		}
 		shift = uint64(first.Index - later.FirstIndex)
 		c.shiftsByHeight[later.FirstHeight] = shift
 	}
-	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift, parseEventPosition(later.Cursor).suffix}.String(), nil
+	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift, c.cursorSuffix}.String(), nil
 }
 
 // describeOriginal returns the payment of receipt as the inbox has delivered it, or as the hub has sent it.
-func (c *eventConverter) describeOriginal(ctx context.Context, event *client.Event, receipt *types.Receipt) (*iso20022.LedgerPayment, error) {
-	height, index := receipt.Height, receipt.Index
-	if receipt.Kind == types.ItemHold && receipt.FirstHeight != 0 {
-		height, index = receipt.FirstHeight, receipt.FirstIndex
+func (c *eventConverter) describeOriginal(ctx context.Context, receipt *types.Receipt) (*iso20022.LedgerPayment, error) {
+	if err := c.originals.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	if receipt.Status == types.StatusSettled || receipt.Status.IsOpen() || receipt.FirstHeight != 0 {
-		if err := c.originals.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer c.originals.Release(1)
-		original, err := c.readItemEvent(ctx, event, paymentName{receipt.From.Member, receipt.ID}, height, index)
-		if original != nil {
-			decrypted, err := c.newDetailsReader().ReadDetails(original)
-			return c.describePayment(original, decrypted), err
-		} else if client.GetCode(err) != client.CodePruned {
-			return nil, cmp.Or(err, client.ErrInvalidResponse)
-		}
+	defer c.originals.Release(1)
+	if original, err := c.readPaymentEvent(ctx, receipt); err != nil {
+		return nil, err
+	} else if original != nil {
+		decrypted, err := c.newDetailsReader().ReadDetails(original)
+		return c.describePayment(original, decrypted), err
 	}
 	return &iso20022.LedgerPayment{
 		ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: receipt.Amount, Currency: c.config.Currency, Time: receipt.BlockTime,

@@ -29,6 +29,12 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 	if file == nil {
 		return markInvalid(refusal)
 	}
+	if g.config.ConfirmsNewMessages {
+		// After an error the check remains, and reports it.
+		if activation, _ := g.config.Client.GetVersion5Activation(ctx); activation.IsActive {
+			file.ConfirmNewSince(activation.Time)
+		}
+	}
 	if refusal == nil {
 		refusal = g.applyGatewayRules(file, fileOptions.Now)
 	}

@@ -12,7 +12,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/payment"
-	"marlowe.example/marrow/internal/payment/identity"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
@@ -49,7 +48,7 @@ func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []
 		return err
 	}
 	file, err := g.convertRequest(&request)
-	if err = markInvalid(err); err == nil && file.Transfers[0].Kind != 0 {
+	if err == nil && file.Transfers[0].Kind != 0 {
 		err = g.requireVersion5(ctx)
 	}
 	if err != nil {
@@ -58,6 +57,9 @@ func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []
 	turn := newAnswerTurn(options)
 	defer turn.sendAnswer(w)
 	results, err := g.settleFile(ctx, file, turn)
+	if err == nil && results[0].Reason == run.ReasonConflict && file.Details != nil {
+		results[0], err = g.recheckTagConflict(ctx, file.Transfers[0], request.Details, results[0])
+	}
 	if err != nil {
 		return err
 	}
@@ -80,16 +82,18 @@ func (g *Gateway) convertRequest(request *PaymentRequest) (*payment.File, error)
 		nameField("amount", amountErr), request.applyTerms(&transfer), g.fileOptions.CheckTransfer(&transfer))
 	file := payment.NewSignedFile([]types.Transfer{transfer}, nil)
 	if err != nil || len(request.Details) == 0 {
-		return file, err
+		return file, markInvalid(err)
 	}
 	plaintext, err := request.Details.Encode()
-	// The ledger compares no details. Without the tag, a reused ID with the same amount would confirm another customer's payment.
-	memo := identity.FormatShortHash(request.ID, string(plaintext))
+	if err != nil {
+		return nil, markInvalid(nameField("details", err))
+	}
+	memo, err := g.tagger.computeTag(g.signer, request.ID, plaintext)
 	if request.Memo != "" {
 		memo = request.Memo + " " + memo
 	}
 	file.Details, file.Transfers[0].Memo = [][]byte{plaintext}, memo
-	return file, cmp.Or(nameField("details", err), nameField("memo, with the tag of the details", types.ValidateMemo(memo)))
+	return file, cmp.Or(err, markInvalid(nameField("memo, with the tag of the details", types.ValidateMemo(memo))))
 }
 
 func nameField(name string, err error) error {

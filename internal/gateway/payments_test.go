@@ -189,3 +189,21 @@ func TestOutcomeIsUnknownWithoutANode(t *testing.T) {
 	n.startNode()
 	hub.postPayment(body).requireStatus(types.StatusSettled)
 }
+
+func TestTagOfDetailsDependsOnTheKeyButARepeatDoesNot(t *testing.T) {
+	n := startNetwork(t)
+	paymentKey := testnet.Must(types.GenerateKey())
+	operation := &types.Operation{ID: "add", Kind: types.OperationChangeKeys, PaymentKeys: []types.PublicKey{paymentKey.PublicKey()}}
+	testnet.Must(n.newClient(n.Nodes[0].API).Execute(t.Context(), n.keys[0], &types.Transaction{Member: "member0", Operation: operation}))
+	hub, other := n.startGateway(0), n.startGateway(0, func(config *Config) { config.Key = paymentKey })
+	const body = `{"id": "a", "to": "member1", "amount": "1", "memo": "Rent", "details": {"Cdtr/Nm": "Ann"}}`
+	first := hub.postPayment(body).requireStatus(types.StatusSettled)
+	if repeat := other.postPayment(body).requireStatus(types.StatusSettled); repeat.Payment != first.Payment {
+		t.Errorf("the repeat has %+v, expected %+v", repeat.Payment, first.Payment)
+	}
+	other.postPayment(strings.Replace(body, "Ann", "Bob", 1)).requireAnswer(http.StatusConflict, "id_conflict")
+	other.postPayment(strings.Replace(body, "Rent", "Gift", 1)).requireAnswer(http.StatusConflict, "id_conflict")
+	if memo := n.startGateway(1).postPayment(body).requireStatus(types.StatusSettled).Memo; memo == first.Memo {
+		t.Errorf("two members' payments have the memo %q, so anybody can compute its tag", memo)
+	}
+}

@@ -79,6 +79,16 @@ func (f *File) GetLegacyPayment(index int) *legacy.Payment {
 	return f.legacyPayments[index]
 }
 
+// ConfirmNewSince exempts the payments of a message that was created at or after activationTime from the check for
+// transfers of earlier releases.
+func (f *File) ConfirmNewSince(activationTime time.Time) {
+	for index, payment := range f.legacyPayments {
+		if payment != nil && !payment.CreationTime.Before(activationTime) {
+			f.legacyPayments[index] = nil
+		}
+	}
+}
+
 // Read selects the format by the content of source. Its error lists the invalid rows and their causes. With an error,
 // the file is nil unless it is a well-formed ISO 20022 message; then only its Message and its IDs are valid.
 func Read(source io.Reader, options Options) (*File, error) {

@@ -68,3 +68,14 @@ func TestActionDerivesTheIDOfItsOriginal(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMessageCreatedSinceTheUpgradeIsConfirmedAsNew(t *testing.T) {
+	data, options := loadInstantPayment()
+	file := testnet.Must(ParseMessage(data, options))
+	if file.ConfirmNewSince(options.Now); file.GetLegacyPayment(0) == nil {
+		t.Fatal("a message from before the upgrade is exempt from the check")
+	}
+	if file.ConfirmNewSince(options.Now.Add(-time.Minute)); file.GetLegacyPayment(0) != nil {
+		t.Error("a message from after the upgrade is still checked")
+	}
+}

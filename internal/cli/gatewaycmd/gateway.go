@@ -33,6 +33,7 @@ type gatewayFlags struct {
 	certificatePath, tlsKeyPath, clientAuthorityPath string
 	sourceAccount, directoryPath, currency           string
 	decryptionKeyReferences                          []string
+	confirmsNewMessages                              bool
 	instantTimeout                                   time.Duration
 }
 
@@ -57,6 +58,8 @@ wait for the ledger (default 30s), and --json selects logs in JSON.`
 	flags.StringVar(&f.directoryPath, "directory", "", "CSV `FILE` of identifier,account,bank that maps accounts and banks")
 	flags.DurationVar(&f.instantTimeout, "instant-timeout", gateway.DefaultInstantTimeout,
 		"`DURATION` from the AccptncDtTm of an instant payment to its deadline")
+	flags.BoolVar(&f.confirmsNewMessages, "confirm-new-messages", false,
+		"state that no earlier release has paid a message that was created after the upgrade to protocol version 5")
 	app.AddSourceFlag(command, &f.sourceAccount)
 	app.AddCurrencyFlag(command, &f.currency)
 	a.AddTimeZoneFlag(command)
@@ -85,7 +88,7 @@ func (f *gatewayFlags) runGateway(ctx context.Context, a *app.App) error {
 	defer connection.Close()
 	config := gateway.Config{
 		Client: connection.Client, Genesis: connection.Config.Genesis, Logger: logger, OwnsProcess: true,
-		TimeZone: a.TimeZone, Timeout: a.Timeout, InstantTimeout: f.instantTimeout,
+		TimeZone: a.TimeZone, Timeout: a.Timeout, InstantTimeout: f.instantTimeout, ConfirmsNewMessages: f.confirmsNewMessages,
 	}
 	if err := cmp.Or(f.loadAccess(&config), f.loadPaymentSettings(&config)); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -24,14 +23,6 @@ const (
 )
 
 var errConnectionLimit = apitypes.NewProblem(apitypes.CodeOverloaded, "the server is at its limit of connections")
-
-// getConnectionLimit gives clients half of the file descriptors, so they cannot stop the node from voting.
-func getConnectionLimit() int {
-	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
-		return int(min(maxConnections, files.Cur/2))
-	}
-	return maxConnections
-}
 
 // limitedListener bounds the number of connections.
 type limitedListener struct {

@@ -135,7 +135,7 @@ func (c *earlierReleaseCheck) refuseUnconfirmed(index int, cause error) {
 		*result = newRefusal(ReasonEarlierRelease,
 			fmt.Errorf("%w; if it is a new payment, change its reference", cause))
 	case !c.ConfirmedIDs[transfer.ID]:
-		*result = newRefusal(ReasonEarlierRelease, fmt.Errorf("%w; %s", cause, confirmationRemedy))
+		*result = newRefusal(ReasonEarlierRelease, fmt.Errorf("%w; %s", cause, cmp.Or(c.ConfirmationRemedy, confirmationRemedy)))
 	}
 }
 

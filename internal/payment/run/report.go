@@ -140,8 +140,8 @@ func (r *Run) BuildGroupResult(ctx context.Context, cause error) (iso20022.Resul
 	}
 	listIDs := func(index int) (ids []string) {
 		transfer := &r.Transfers[index]
-		if !activation.Time.IsZero() {
-			ids = r.GetLegacyPayment(index).ListIDs(transfer, activation.Time)
+		if payment := r.GetLegacyPayment(index); payment != nil && !activation.Time.IsZero() {
+			ids = payment.ListIDs(transfer, activation.Time)
 		}
 		if types.ValidateID(transfer.ID) == nil {
 			ids = append(ids, transfer.ID)

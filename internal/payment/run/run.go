@@ -22,6 +22,8 @@ type Config struct {
 	Member  string
 	// ConfirmedIDs are those of payments that the operator has found to be new. Only a used ID or UETR refuses them.
 	ConfirmedIDs map[string]bool
+	// ConfirmationRemedy, unless empty, says how to pay what an earlier release may have paid.
+	ConfirmationRemedy string
 	// KeepsReceipts sets Result.Receipt.
 	KeepsReceipts bool
 	// AcceptsPruned makes a pruned ID the result of its own transfer, as in a message, and not an error.

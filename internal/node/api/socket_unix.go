@@ -1,7 +1,10 @@
+//go:build unix
+
 package api
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,4 +22,12 @@ func limitUnsentBytes(connection net.Conn) {
 			})
 		}
 	}
+}
+
+// getConnectionLimit gives clients half of the file descriptors, so they cannot stop the node from voting.
+func getConnectionLimit() int {
+	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
+		return int(min(maxConnections, files.Cur/2))
+	}
+	return maxConnections
 }
