@@ -47,4 +47,5 @@ Random runs without restores, pairs or Byzantine keys now check the height of ea
 
 ## Cost
 
-Byzantine validators with nearly a third of the stake can now delay a node whose sample overrates them, until its further dials correct the estimate. They could already do so by silence.
+Byzantine validators with nearly a third of the stake can now delay a node whose sample overrates them, until its further dials correct the estimate. In a review with 160 simulated validators and a degree of 8, 52 of them claimed a false height.
+A restarted node was then `active` after 2 to 5 slots, and after 1 slot if they claimed none.

@@ -15,7 +15,11 @@ With the 16 validators of the default run, each site reaches a majority of them.
 
 The second case is no site, so nothing had started a search: only leaders were probed regularly. A keeper is probed at most four times per slot, so that 1,000 nodes do not add to the load of a slow one.
 
-With 192 validators and both changes, three seeds had a p99 of 2.75, 2.76 and 2.75 s, against a limit of 4 s. In the run with 96, retries fell with the waits: 20,454 direct requests became 5,946, and the envelopes grew from 17.8 to 20.3 MB.
+A first version probed every keeper that was late, and sent all requests like consensus messages. On full links, those probes made working keepers count as down. In `TestBurstOnFullLinksKeepsGoodputAndFinality`,
+five of ten seeds then missed 8,500 transfers/s, against one without the probes. Now only a keeper that has sent no byte until the request's timeout is probed, never under congestion, and a response
+is relayed only if its request was. Five seeds of that test then had the same figures as without any probe. The p99 with 96 validators became 2.85 s.
+
+With 192 validators and the first version of both changes, three seeds had a p99 of 2.75, 2.76 and 2.75 s, against a limit of 4 s. In the run with 96, retries fell with the waits: 20,454 direct requests became 5,946, and the envelopes grew from 17.8 to 20.3 MB.
 
 **Not chosen.** The disseminator or a validator at the third site could collect the attestations. That is a new message and a second kind of relay, and the envelopes already have signatures and budgets.
 

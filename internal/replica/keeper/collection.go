@@ -156,6 +156,7 @@ func (c *collection) attestLocally(asked *source, sent *request) {
 func (c *collection) fetchAttestation(asked *source, sent *request) {
 	c.usesPeersUntil = c.ctx.Elapsed() + recentRequestSlots*c.ctx.Slot
 	node, _ := c.Chain.Registry().FindActingNode(asked.node)
+	receivedBytes := c.countReceivedBytes(asked.node)
 	asked.task = resolver.Fetch(c.Resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindAttestationRequest, Message: sent,
 		ListSources: func() []wire.Peer { return c.listInstances(asked.node) },
@@ -173,8 +174,11 @@ func (c *collection) fetchAttestation(asked *source, sent *request) {
 				}
 			}, func() { c.handleResponse(asked, node.TransportKey, answer) })
 		},
-		Timeout:   c.ctx.Tuning().Fetch.LookupTimeout,
-		OnFailure: func() { c.handleResponse(asked, node.TransportKey, nil) },
+		Timeout: c.ctx.Tuning().Fetch.LookupTimeout,
+		OnFailure: func() {
+			c.probeIfSilent(asked.node, receivedBytes)
+			c.handleResponse(asked, node.TransportKey, nil)
+		},
 	})
 }
 
@@ -182,7 +186,7 @@ func (k *Keeper) listInstances(node types.NodeID) []wire.Peer {
 	if peer, isConnected := k.Peers.FindPreferred(node); isConnected {
 		return []wire.Peer{peer}
 	}
-	if peer, isReachable := k.Peers.FindReachable(node); isReachable && k.Peers.HasWorkingPath(node) {
+	if peer, isReachable := k.Peers.FindReachable(node); isReachable && k.Peers.HasWorkingPath(node, wire.KindAttestationRequest) {
 		return []wire.Peer{peer}
 	}
 	return nil

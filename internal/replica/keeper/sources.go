@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,10 +32,23 @@ func newSourceHistory() sourceHistory {
 	}
 }
 
-// suspendSource also probes node, which finds relays if only the direct path has failed.
 func (k *Keeper) suspendSource(node types.NodeID) {
+	k.suspendedUntil[node] = k.ctx.Elapsed() + suspensionSlots*k.ctx.Slot
+}
+
+// countReceivedBytes returns 0 if node is not connected.
+func (k *Keeper) countReceivedBytes(node types.NodeID) uint64 {
+	if peer, isConnected := k.Peers.FindPreferred(node); isConnected {
+		return k.ctx.GetReceivedBytes(peer)
+	}
+	return 0
+}
+
+// probeIfSilent finds relays to a keeper that has sent nothing since receivedBytes. On full links, the probe
+// of one that is only late would make it count as down.
+func (k *Keeper) probeIfSilent(node types.NodeID, receivedBytes uint64) {
 	now := k.ctx.Elapsed()
-	if k.suspendedUntil[node] = now + suspensionSlots*k.ctx.Slot; now >= k.nextProbeAt[node] {
+	if now >= k.nextProbeAt[node] && k.countReceivedBytes(node) <= receivedBytes && !k.Peers.IsCongested() {
 		k.nextProbeAt[node] = now + k.ctx.Tuning().Peers.Relays.PathProbeInterval
 		k.Peers.Probe(node)
 	}
@@ -54,7 +68,7 @@ func (k *Keeper) requestMemberNodes(nodes []types.NodeID) {
 
 // isUsable reports whether node is expected to attest in time.
 func (k *Keeper) isUsable(node types.NodeID) bool {
-	isReachable := k.Peers.IsSelf(node) || (k.Peers.HasWorkingPath(node) && !k.ctx.IsBlocked(node))
+	isReachable := k.Peers.IsSelf(node) || (k.Peers.HasWorkingPath(node, wire.KindAttestationRequest) && !k.ctx.IsBlocked(node))
 	return isReachable && k.ctx.Elapsed() >= k.suspendedUntil[node]
 }
 

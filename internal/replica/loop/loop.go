@@ -91,6 +91,13 @@ type IDIndex interface {
 	ledger.IDHistory
 }
 
+// Relays is the part of the peer table that reaches a peer whose direct path is down.
+type Relays interface {
+	// NeedsRelay reports whether a message of kind to node would go through a relay.
+	NeedsRelay(node types.NodeID, kind wire.Kind) bool
+	Send(peer wire.Peer, kind wire.Kind, payload []byte)
+}
+
 // Context is what every component of one replica shares.
 type Context struct {
 	Env
@@ -103,8 +110,8 @@ type Context struct {
 	Logger *slog.Logger
 	// IgnoresKind, unless nil, selects the messages that Dispatch drops.
 	IgnoresKind func(wire.Kind) bool
-	// SendOnAnyPath, unless nil, is like Send, but uses relays if the direct path is down.
-	SendOnAnyPath func(peer wire.Peer, kind wire.Kind, payload []byte)
+	// Relays, unless nil, carries the requests and responses for which wire.Kind.IsRelayedRequest holds.
+	Relays Relays
 	// IDs is the history index. The driver sets it before the first event.
 	IDs IDIndex
 	// ReadSuspendedDuration, unless nil, returns the time since the start that Elapsed omits.
@@ -120,6 +127,7 @@ type Context struct {
 	lastRequestID     requestID
 	reputations       map[types.NodeID]reputation
 	dispatchCostBytes int
+	isDispatchRelayed bool
 	lag               lagMeter
 	clock             *wallClock
 }

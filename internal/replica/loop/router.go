@@ -35,6 +35,13 @@ func (c *Context) Dispatch(peer wire.Peer, kind wire.Kind, payload []byte) error
 	return nil
 }
 
+// DispatchRelayed is Dispatch for the message in an envelope from origin.
+func (c *Context) DispatchRelayed(origin wire.Peer, kind wire.Kind, payload []byte) error {
+	c.isDispatchRelayed = true
+	defer func() { c.isDispatchRelayed = false }()
+	return c.Dispatch(origin, kind, payload)
+}
+
 // Handle registers a handler for the decoded messages of kind.
 func Handle[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(wire.Peer, *T)) {
 	c.HandlePayload(kind, func(peer wire.Peer, payload []byte) error {
@@ -66,14 +73,6 @@ type pendingRequest struct {
 	done func(body []byte, err error)
 }
 
-// selectSender returns the function that sends requests of kind, and their responses.
-func (c *Context) selectSender(kind wire.Kind) func(wire.Peer, wire.Kind, []byte) {
-	if kind.IsRelayedRequest() && c.SendOnAnyPath != nil {
-		return c.SendOnAnyPath
-	}
-	return c.Send
-}
-
 // Serve registers the handler for requests of kind. The handler calls respond
 // at most once, on the loop.
 func Serve[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(peer wire.Peer, request *T, respond func(codec.Value))) {
@@ -83,7 +82,11 @@ func Serve[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(p
 		if err := codec.Decode(payload, &id, P(request)); err != nil {
 			return err
 		}
-		handler(peer, request, func(body codec.Value) { c.selectSender(kind)(peer, kind+1, codec.Encode(&id, body)) })
+		send := c.Send
+		if c.isDispatchRelayed && kind.IsRelayedRequest() {
+			send = c.Relays.Send
+		}
+		handler(peer, request, func(body codec.Value) { send(peer, kind+1, codec.Encode(&id, body)) })
 		return nil
 	})
 }
@@ -106,7 +109,11 @@ func Call[T any, P codec.Pointer[T]](c *Context, peer wire.Peer, kind wire.Kind,
 		}
 		done(decoded, err)
 	}}
-	c.selectSender(kind)(peer, kind, codec.Encode(&id, request))
+	send := c.Send
+	if kind.IsRelayedRequest() && c.Relays != nil && c.Relays.NeedsRelay(peer.Node, kind) {
+		send = c.Relays.Send
+	}
+	send(peer, kind, codec.Encode(&id, request))
 	c.After(timeout, func() { c.finishRequest(peer, id, nil, ErrTimeout) })
 }
 

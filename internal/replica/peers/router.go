@@ -85,7 +85,7 @@ func (n relayNode) HandleRelayed(sender wire.Peer, message *relay.Envelope) erro
 		source := r.getRemote(message.Origin.Node)
 		source.peer = message.Origin
 		source.relays.addRelay(sender, r.ctx.Elapsed(), r.tuning)
-		return r.ctx.Dispatch(message.Origin, message.Kind, message.Payload)
+		return r.ctx.DispatchRelayed(message.Origin, message.Kind, message.Payload)
 	}
 	var content presence
 	if err := codec.Decode(message.Payload, &content); err != nil {

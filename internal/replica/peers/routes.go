@@ -64,12 +64,24 @@ func (r *router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bo
 	}
 }
 
+func (r *router) findRelaysForKind(node types.NodeID, kind wire.Kind) *relaySet {
+	found, carriesBulk := r.findRelays(node)
+	// The sender of a request cannot wait until a silent connection closes. Congestion silences working ones too.
+	if carriesBulk || !relay.IsBulk(kind) || (kind.IsRelayedRequest() && r.table.IsSilent(node) && !r.table.IsCongested()) {
+		return found
+	}
+	return nil
+}
+
+// NeedsRelay implements loop.Relays.
+func (t *Table) NeedsRelay(node types.NodeID, kind wire.Kind) bool {
+	return t.router.findRelaysForKind(node, kind) != nil
+}
+
 // selectRelays draws the relays for one message to node.
 func (r *router) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
-	found, carriesBulk := r.findRelays(node)
-	// A request is small, and its sender cannot wait until a silent connection closes.
-	carriesBulk = carriesBulk || (kind.IsRelayedRequest() && r.table.IsSilent(node))
-	if found == nil || (relay.IsBulk(kind) && !carriesBulk) {
+	found := r.findRelaysForKind(node, kind)
+	if found == nil {
 		return nil
 	}
 	t, relays := r.table, slices.Clone(found.peers)
@@ -154,14 +166,13 @@ func (t *Table) IsSilentOnAllPaths(node types.NodeID) bool {
 	return t.IsSilent(node) && !carriesBulk
 }
 
-// HasWorkingPath reports whether node has a connection that is not silent, or relays.
-func (t *Table) HasWorkingPath(node types.NodeID) bool {
+// HasWorkingPath reports whether node has a connection that is not silent, or relays for kind.
+func (t *Table) HasWorkingPath(node types.NodeID, kind wire.Kind) bool {
 	if !t.isLost(node) {
 		return true
 	}
 	_, isReachable := t.FindReachable(node)
-	relays, _ := t.router.findRelays(node)
-	return isReachable && relays != nil
+	return isReachable && t.NeedsRelay(node, kind)
 }
 
 // prefersStandby reports whether the preferred connected instance of node is a standby, so that no connected one votes.

@@ -111,7 +111,7 @@ func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
 	}
-	t.router, ctx.SendOnAnyPath = newRouter(t, keys), t.Send
+	t.router, ctx.Relays = newRouter(t, keys), t
 	loop.Handle(ctx, wire.KindPresence, t.handlePresence)
 	loop.Handle(ctx, wire.KindForkSuspicion, t.handleSuspicion)
 	return t
