@@ -122,9 +122,20 @@ func (e *blockExchange) fetchBlock(header *types.Header, done func(*types.Block)
 func (n *node) fetchArchivedBlock(ctx context.Context, header *types.Header) *types.Block {
 	// The only error is that the node stops.
 	block, _ := callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func(*types.Block)) {
-		n.exchange.fetchBlock(header, respond)
+		n.runAfterCatchUp(ctx, func() { n.exchange.fetchBlock(header, respond) })
 	})
 	return block
+}
+
+// runAfterCatchUp calls fetch once a copy of old data no longer delays the node's votes, unless ctx has ended.
+func (n *node) runAfterCatchUp(ctx context.Context, fetch func()) {
+	switch {
+	case ctx.Err() != nil:
+	case n.replica.Syncer.IsCatchingUp():
+		n.loop.After(n.replica.Context.Slot/4, func() { n.runAfterCatchUp(ctx, fetch) })
+	default:
+		fetch()
+	}
 }
 
 func getQueryTimeout(ctx *loop.Context) time.Duration {
@@ -139,7 +150,7 @@ func (n *node) callArchiveNode(ctx context.Context, id types.NodeID, request []b
 		}
 		return nil
 	}
-	reply, _ := callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func([]byte)) {
+	sendRequest := func(respond func([]byte)) {
 		resolver.Fetch(n.replica.Resolver, resolver.Request[resolver.Encoded]{
 			Class: resolver.Background, Origin: resolver.ClientOrigin, ListSources: listSources,
 			Kind: wire.KindArchiveRequest, Message: new(resolver.Encoded(request)),
@@ -150,6 +161,14 @@ func (n *node) callArchiveNode(ctx context.Context, id types.NodeID, request []b
 			Timeout:   getQueryTimeout(n.replica.Context),
 			OnFailure: func() { respond(nil) },
 		})
+	}
+	isBulk := isBulkRequest(new(resolver.Encoded(request)))
+	reply, _ := callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func([]byte)) {
+		if isBulk {
+			n.runAfterCatchUp(ctx, func() { sendRequest(respond) })
+		} else {
+			sendRequest(respond)
+		}
 	})
 	return reply
 }

@@ -177,9 +177,10 @@ func (r *Replica) openChain() (err error) {
 		FindHeld: func(hashes []types.Hash) [][]byte { return batches.FindContents(hashes) },
 	})
 	batches = batchpool.New(r.Context, repairer, r.Chain.Registry(), r.bodies)
-	r.Batches = batches
+	r.Batches, batches.IsBehind = batches, func() bool { return r.Consensus.IsBehind() }
 	r.Pipeline = pipeline.New(r.Context, pipeline.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Repairer: repairer, Batches: batches,
+		IsSynced: func(height uint64) bool { return r.Syncer.IsFetchingBlock(height) },
 		Events: pipeline.Events{
 			OnProgress: func(view types.View) { r.Consensus.HandleProgress(view) },
 			OnPrologue: func(sender wire.Peer, prologue *chain.Prologue) { r.Consensus.HandlePrologue(sender, prologue) },

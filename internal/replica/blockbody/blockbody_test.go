@@ -82,9 +82,13 @@ func TestFloodOfEarlyBatchesDisplacesOnlyItsSenderAndExpires(t *testing.T) {
 		early.addBatch(types.NodeID(min(index/correctCount, 1)), batch, maxBytes)
 	}
 	if early.sizeBytes > maxBytes || early.byHash[types.Hash{0}] == nil ||
-		early.byHash[types.Hash{correctCount}] != nil {
-		t.Errorf("%d bytes in %d batches are held, expected the correct and the newest ones",
+		early.byHash[types.Hash{correctCount}] == nil || early.byHash[types.Hash{99}] != nil {
+		t.Errorf("%d bytes in %d batches are held, expected the correct and the oldest ones",
 			early.sizeBytes, len(early.byHash))
+	}
+	batches, sizeBytes := make([][]byte, 2), early.sizeBytes
+	if early.takeBatches([]types.Hash{{0}, {99}}, batches); batches[0] == nil || batches[1] != nil || early.sizeBytes >= sizeBytes {
+		t.Errorf("%d of %d bytes remain after a download has taken the oldest batch", early.sizeBytes, sizeBytes)
 	}
 	if early.removeExpired(time.Second); len(early.byHash) != 0 {
 		t.Errorf("%d batches are held after their expiry", len(early.byHash))

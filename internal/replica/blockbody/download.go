@@ -14,6 +14,8 @@ import (
 type Options struct {
 	// Class is resolver.Blocking for a block that is not final, which sources normally have in memory.
 	Class resolver.Class
+	// IsBackfill says that the block is below the tip.
+	IsBackfill bool
 	// ListSources returns the peers that may have the whole block.
 	ListSources func() []wire.Peer
 	// MaxFetchCount, unless zero, bounds the pieces that are fetched at once.
@@ -101,10 +103,10 @@ func (d *Download) planPieces() {
 			continue
 		}
 		if planned.class == resolver.Background && len(site) > 1 {
-			if owner := selectOwner(site, d.hash, first); owner == site[len(site)-1] {
-				planned.class = resolver.Live
-			} else {
+			if owner := selectOwner(site, d.hash, first); owner != site[len(site)-1] {
 				planned.owners = []wire.Peer{owner}
+			} else if !d.options.IsBackfill {
+				planned.class = resolver.Live
 			}
 		}
 		d.waiting = append(d.waiting, planned)
@@ -123,7 +125,10 @@ func (d *Download) startFetches() {
 }
 
 func (d *Download) fetchPiece(planned plannedPiece) {
-	e, kind := d.exchange, wire.KindPieceRequest
+	e, kind, origin := d.exchange, wire.KindPieceRequest, resolver.LocalOrigin
+	if d.options.IsBackfill {
+		origin = resolver.BackfillOrigin
+	}
 	if d.options.Class == resolver.Blocking {
 		kind = wire.KindCandidatePieceRequest
 	}
@@ -133,7 +138,7 @@ func (d *Download) fetchPiece(planned plannedPiece) {
 	}
 	var task *resolver.Task
 	task = resolver.Fetch(e.Resolver, resolver.Request[piece]{
-		Class: planned.class, Origin: resolver.LocalOrigin, SizeBytes: len(hashes) * d.estimateBatchBytes(), Kind: kind,
+		Class: planned.class, Origin: origin, SizeBytes: len(hashes) * d.estimateBatchBytes(), Kind: kind,
 		ListSources: func() []wire.Peer { return slices.Concat(planned.owners, d.options.ListSources()) },
 		Message: &pieceRequest{
 			blockHash: d.hash, height: d.block.Header.Height, indexes: planned.indexes, dictionaryID: dictionary.ID,

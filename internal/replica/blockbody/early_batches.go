@@ -37,7 +37,8 @@ func (b *earlyBatch) countBytes() int {
 	return len(b.transactions) + overheadBytes
 }
 
-// addBatch stays within maxBytes at the expense of the sender that holds the most.
+// addBatch stays within maxBytes at the expense of the sender that holds the most. That loses
+// its newest batches, because the node needs the oldest first.
 func (e *earlyBatches) addBatch(sender types.NodeID, batch earlyBatch, maxBytes int) {
 	if _, isHeld := e.byHash[batch.hash]; isHeld {
 		return
@@ -53,28 +54,50 @@ func (e *earlyBatches) addBatch(sender types.NodeID, batch earlyBatch, maxBytes 
 	held.batches, held.sizeBytes = append(held.batches, batch), held.sizeBytes+batch.countBytes()
 	e.byHash[batch.hash], e.sizeBytes = batch.transactions, e.sizeBytes+batch.countBytes()
 	for e.sizeBytes > maxBytes {
-		e.removeOldest(slices.MaxFunc(e.senders, func(left, right *senderBatches) int {
+		largest := slices.MaxFunc(e.senders, func(left, right *senderBatches) int {
 			return cmp.Compare(left.sizeBytes, right.sizeBytes)
-		}))
+		})
+		lastIndex := len(largest.batches) - 1
+		e.releaseBatch(largest, &largest.batches[lastIndex])
+		largest.batches = slices.Delete(largest.batches, lastIndex, lastIndex+1)
 	}
 }
 
-func (e *earlyBatches) removeOldest(held *senderBatches) {
-	oldest := held.batches[0]
-	delete(e.byHash, oldest.hash)
-	clear(held.batches[:1])
-	held.batches, held.sizeBytes = held.batches[1:], held.sizeBytes-oldest.countBytes()
-	e.sizeBytes -= oldest.countBytes()
+func (e *earlyBatches) releaseBatch(held *senderBatches, batch *earlyBatch) {
+	delete(e.byHash, batch.hash)
+	held.sizeBytes -= batch.countBytes()
+	e.sizeBytes -= batch.countBytes()
 }
 
-func (e *earlyBatches) removeExpired(now time.Duration) {
+func (e *earlyBatches) removeBatches(isRemoved func(*earlyBatch) bool) {
 	for _, held := range e.senders {
-		for len(held.batches) > 0 && held.batches[0].expiresAt <= now {
-			e.removeOldest(held)
-		}
+		held.batches = slices.DeleteFunc(held.batches, func(batch earlyBatch) bool {
+			if !isRemoved(&batch) {
+				return false
+			}
+			e.releaseBatch(held, &batch)
+			return true
+		})
 	}
 	if e.sizeBytes == 0 {
 		*e = earlyBatches{}
+	}
+}
+
+func (e *earlyBatches) removeExpired(now time.Duration) {
+	e.removeBatches(func(batch *earlyBatch) bool { return batch.expiresAt <= now })
+}
+
+// takeBatches sets each element of batches whose hash it holds, and removes that batch.
+func (e *earlyBatches) takeBatches(hashes []types.Hash, batches [][]byte) {
+	isTaken := map[types.Hash]bool{}
+	for index, hash := range hashes {
+		if early := e.byHash[hash]; early != nil {
+			batches[index], isTaken[hash] = early, true
+		}
+	}
+	if len(isTaken) > 0 {
+		e.removeBatches(func(batch *earlyBatch) bool { return isTaken[batch.hash] })
 	}
 }
 
@@ -90,7 +113,7 @@ func (e *Exchange) KeepBatch(sender types.NodeID, transactions []byte) {
 	e.early.addBatch(sender, earlyBatch{
 		hash: sha256.Sum256(transactions), transactions: slices.Clone(transactions),
 		expiresAt: now + limits.EarlyBatchLifetime,
-	}, limits.MaxEarlyBatchBytes)
+	}, max(limits.MaxEarlyBatchBytes, limits.MaxEarlyBlocks*e.ctx.LastBlockBytes))
 }
 
 // ExpireBatches drops the batches of KeepBatch that have exceeded their lifetime.
@@ -99,10 +122,6 @@ func (e *Exchange) ExpireBatches() { e.early.removeExpired(e.ctx.Elapsed()) }
 // findBatches returns the batch with each of hashes, or nil for it.
 func (e *Exchange) findBatches(hashes []types.Hash) [][]byte {
 	batches := e.FindHeld(hashes)
-	for index, hash := range hashes {
-		if batches[index] == nil {
-			batches[index] = e.early.byHash[hash]
-		}
-	}
+	e.early.takeBatches(hashes, batches)
 	return batches
 }

@@ -58,13 +58,13 @@ type Exchange struct {
 // New registers the request handlers.
 func New(ctx *loop.Context, dependencies Dependencies) *Exchange {
 	e := &Exchange{Dependencies: dependencies, ctx: ctx}
-	maxQueuedCount := ctx.Tuning().Fetch.MaxQueuedRequests
+	limits := &ctx.Tuning().Fetch
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
-		Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: maxQueuedCount,
-		Handle: e.serveStoredPiece,
+		Kind: wire.KindPieceRequest, Class: resolver.Background, MaxQueuedPerNode: limits.MaxQueuedPieces,
+		BacklogWait: limits.MaxSyncServerWait, Handle: e.serveStoredPiece,
 	})
 	resolver.Serve(e.Resolver, resolver.Service[pieceRequest]{
-		Kind: wire.KindCandidatePieceRequest, Class: resolver.Blocking, MaxQueuedPerNode: maxQueuedCount,
+		Kind: wire.KindCandidatePieceRequest, Class: resolver.Blocking, MaxQueuedPerNode: limits.MaxQueuedRequests,
 		IsBulk: func(request *pieceRequest) bool { return e.IsOnlyOnDisk(request.blockHash) }, Handle: e.serveCandidatePiece,
 	})
 	return e

@@ -41,6 +41,9 @@ type gap struct {
 	blocksSigner bool
 }
 
+// fetchesBodies reports whether the request is for whole blocks.
+func (g *gap) fetchesBodies() bool { return g.eras == nil && !g.request.omitsBodies }
+
 // backfill fetches missing and damaged history. Each pass repairs the era proofs,
 // and then walks from the tip down, so that each block is proven by its child.
 type backfill struct {
@@ -54,8 +57,10 @@ type backfill struct {
 	isBusy       bool
 	// omitsBodies is set while no peer has the bodies of the range that the pass is in.
 	omitsBodies bool
-	// incomplete, unless nil, waits for its batches.
-	incomplete *verifiedHistory
+	// unstored are the verified responses that wait for their batches or for the store, the highest first.
+	unstored  []*verifiedHistory
+	isStoring bool
+	storedAt  time.Duration
 
 	// headerHeights are missing heights that are known to lack only their bodies.
 	headerHeights interval.Set
@@ -83,7 +88,7 @@ func (s *Syncer) ArePeersMissingBodies() bool {
 func (b *backfill) handleTick() {
 	b.storeIfComplete()
 	heights, eras := b.store.ListMissing()
-	if b.cursorHeight == 0 && !b.isBusy && len(heights)+len(eras) > 0 {
+	if b.cursorHeight == 0 && !b.isBusy && len(b.unstored) == 0 && len(heights)+len(eras) > 0 {
 		if !slices.Equal(heights, b.missingHeights) || !slices.Equal(eras, b.missingEras) {
 			b.ctx.Logger.Info("fetching missing or damaged history", "block_count", b.countMissingBlocks(), "era_range_count", len(eras))
 			b.nextPassTime, b.passInterval = 0, 0
@@ -100,18 +105,20 @@ func (b *backfill) advanceBackfill() {
 	switch {
 	case b.cursorHeight == 0 || b.isBusy:
 	case b.gap == nil:
-		b.planGap()
+		if b.canFetchAhead() {
+			b.planGap()
+		}
+	case len(b.unstored) > 0 && !b.gap.fetchesBodies():
+		// Any other repair reads the blocks above it from the store.
 	case b.omitsBodies && b.gap.hasHeader:
 		b.skipStoredHeaders(b.gap)
-	case b.gap.eras == nil && !b.gap.request.omitsBodies && b.replay.isDownloading() && !b.replay.isStalled():
-		// Old bodies would take the link from the blocks that the node needs to vote.
+	case b.gap.fetchesBodies() && b.IsCatchingUp():
 	default:
 		b.requestGap(b.gap)
 	}
 }
 
-// finishStep pauses in proportion to the time since startTime, which limits
-// backfill to a fraction of one core, and then continues at cursorHeight.
+// finishStep pauses, and then continues at cursorHeight.
 func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next *gap) {
 	now := b.ctx.Elapsed()
 	b.isBusy, b.cursorHeight, b.gap = true, cursorHeight, next
@@ -119,10 +126,29 @@ func (b *backfill) finishStep(startTime time.Duration, cursorHeight uint64, next
 		b.passInterval = backoff.Policy{Initial: b.ctx.Slot, Max: b.tuning.MaxPassInterval}.GetNextDelay(b.passInterval)
 		b.nextPassTime = now + b.passInterval
 	}
-	b.ctx.After(min(time.Duration(b.tuning.BackfillIdleRatio)*(now-startTime), b.tuning.MaxBackfillPause), func() {
+	b.pauseAfterWork(startTime, func() {
 		b.isBusy = false
+		b.storeIfComplete()
 		b.advanceBackfill()
 	})
+}
+
+// pauseAfterWork calls resume after a pause in proportion to the time since startTime, which limits
+// backfill to a fraction of one core.
+func (b *backfill) pauseAfterWork(startTime time.Duration, resume func()) {
+	workTime := b.ctx.Elapsed() - startTime
+	b.ctx.After(min(time.Duration(b.tuning.BackfillIdleRatio)*workTime, b.tuning.MaxBackfillPause), resume)
+}
+
+// canFetchAhead reports whether the next gap may be requested while the bodies of those above it arrive.
+func (b *backfill) canFetchAhead() bool {
+	sizeBytes := 0
+	for _, history := range b.unstored {
+		if sizeBytes += history.estimateBytes(); len(history.outlines) == 0 {
+			return false
+		}
+	}
+	return len(b.unstored) < b.tuning.MaxReplayRanges && sizeBytes < 2*b.resolver.GetWindowBytes()
 }
 
 func (b *backfill) planGap() {
@@ -132,9 +158,13 @@ func (b *backfill) planGap() {
 	}
 	b.isBusy = true
 	var found *gap
+	var unstoredChild *types.Block
+	if count := len(b.unstored); count > 0 {
+		unstoredChild = b.unstored[count-1].outlines[0].Block
+	}
 	startTime, cursorHeight := b.ctx.Elapsed(), b.cursorHeight
 	b.ctx.RunChecked(loop.LaneSync, func() (err error) {
-		found, cursorHeight, err = findGap(b.store, cursorHeight)
+		found, cursorHeight, err = findGap(b.store, cursorHeight, unstoredChild)
 		return err
 	}, func(err error) {
 		b.handleStoreError(err)
@@ -157,7 +187,7 @@ func (b *backfill) skipStoredHeaders(current *gap) {
 	b.ctx.RunChecked(loop.LaneSync, func() (err error) {
 		for ; height >= heights.First && heights.Last-height < headerChecksPerStep; height-- {
 			if _, err = b.store.ReadVotes(height); err != nil {
-				current, cursorHeight, err = describeGap(b.store, interval.New(current.skipHeight+1, height))
+				current, cursorHeight, err = describeGap(b.store, interval.New(current.skipHeight+1, height), nil)
 				break
 			}
 		}
@@ -172,8 +202,9 @@ func (b *backfill) skipStoredHeaders(current *gap) {
 }
 
 // findGap checks a few heights of the highest missing range up to cursorHeight,
-// which can include intact blocks. It returns a gap, or nil, and the new cursor.
-func findGap(blocks *blockstore.Store, cursorHeight uint64) (*gap, uint64, error) {
+// which can include intact blocks. It returns a gap, or nil, and the new cursor. unstoredChild, unless
+// nil, is the lowest verified block that the store does not have yet.
+func findGap(blocks *blockstore.Store, cursorHeight uint64, unstoredChild *types.Block) (*gap, uint64, error) {
 	ranges, _ := blocks.ListMissing()
 	for _, missing := range slices.Backward(ranges) {
 		if missing.First > cursorHeight {
@@ -182,7 +213,7 @@ func findGap(blocks *blockstore.Store, cursorHeight uint64) (*gap, uint64, error
 		height := min(missing.Last, cursorHeight)
 		for blockCount := 0; blockCount < backfillBlocksPerStep && height >= missing.First; blockCount, height = blockCount+1, height-1 {
 			if _, err := blocks.CheckBlock(height); errors.Is(err, blockstore.ErrNotFound) {
-				return describeGap(blocks, blockstore.Range{First: missing.First, Last: height})
+				return describeGap(blocks, blockstore.Range{First: missing.First, Last: height}, unstoredChild)
 			} else if err != nil {
 				return nil, 0, err
 			}
@@ -199,7 +230,7 @@ func limitToBackfillStep(heights blockstore.Range) blockstore.Range {
 
 // describeGap returns a gap and the new cursor. If the block above missing is lost
 // too, the read marks it as missing, and the cursor moves up to it.
-func describeGap(blocks *blockstore.Store, missing blockstore.Range) (*gap, uint64, error) {
+func describeGap(blocks *blockstore.Store, missing blockstore.Range, unstoredChild *types.Block) (*gap, uint64, error) {
 	found := &gap{request: blocksRequest{heights: limitToBackfillStep(missing), isBackfill: true}, skipHeight: missing.First - 1}
 	prunedHeight := blocks.PrunedHeight()
 	if missing.Last <= prunedHeight {
@@ -225,7 +256,9 @@ func describeGap(blocks *blockstore.Store, missing blockstore.Range) (*gap, uint
 		found.lastHash = tip.Header.Hash()
 		return found, missing.Last, nil
 	}
-	if found.child, err = blocks.ReadBlockWithoutBody(missing.Last + 1); errors.Is(err, blockstore.ErrNotFound) {
+	if unstoredChild != nil && unstoredChild.Header.Height == missing.Last+1 {
+		found.child = unstoredChild
+	} else if found.child, err = blocks.ReadBlockWithoutBody(missing.Last + 1); errors.Is(err, blockstore.ErrNotFound) {
 		return nil, missing.Last + 1, nil
 	} else if err != nil {
 		return nil, found.skipHeight, err

@@ -2,6 +2,7 @@ package blocksync
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -21,8 +22,17 @@ type verifiedHistory struct {
 	// outlines are those of blocks, unless the blocks have no bodies.
 	outlines []blockbody.Outline
 	download rangeDownload
-	// verificationTime counts towards the pause after the step.
-	verificationTime time.Duration
+	// gap and cursorHeight are where the pass was when it got the response.
+	gap          *gap
+	cursorHeight uint64
+}
+
+// estimateBytes returns about what the batches take on a link.
+func (h *verifiedHistory) estimateBytes() (sizeBytes int) {
+	for _, outline := range h.outlines {
+		sizeBytes += blockbody.EstimateBatchBytes(outline.Header.OutcomeCount)
+	}
+	return sizeBytes
 }
 
 func (b *backfill) requestGap(current *gap) {
@@ -77,8 +87,7 @@ func fetchHistory[T any, P codec.Pointer[T]](
 				b.finishStep(startTime, 0, nil) // The next pass repairs the era proof first.
 			case err == nil:
 				finish(nil)
-				history.verificationTime = b.ctx.Elapsed() - startTime
-				b.downloadBodies(&history)
+				b.downloadBodies(&history, startTime)
 			case errors.Is(err, errConflict):
 				b.reportConflict(source)
 				fallthrough
@@ -93,7 +102,7 @@ func fetchHistory[T any, P codec.Pointer[T]](
 		OnFailure: func() {
 			// Without an answer the node may be cut off, so the next tick asks again.
 			if b.isBusy = false; task.WasRefused() {
-				if current := b.gap; current.eras == nil && !b.omitsBodies && !current.request.omitsBodies {
+				if current := b.gap; current.fetchesBodies() && !b.omitsBodies {
 					b.refusedHeights = b.refusedHeights.Add(interval.New(current.skipHeight+1, current.request.heights.Last))
 				}
 				b.handleUnavailableGap()
@@ -127,42 +136,68 @@ func (b *backfill) verifyFetched(
 	return b.verifier.verifyBlocks(fetched, child.Header.ParentHash, child, isPruned)
 }
 
-func (b *backfill) downloadBodies(history *verifiedHistory) {
-	b.incomplete, history.download = history, b.startRangeDownload(history.outlines, blockbody.Options{
-		Class: resolver.Background, ListSources: b.peers.ListConnected, OnComplete: b.storeIfComplete,
-		MaxFetchCount: max(b.tuning.MaxBackfillPieces/max(len(history.outlines), 1), 1),
+// downloadBodies fetches the batches of history, and meanwhile continues below it. The verification began at startTime.
+func (b *backfill) downloadBodies(history *verifiedHistory, startTime time.Duration) {
+	history.gap, history.cursorHeight = b.gap, b.cursorHeight
+	history.download = b.startRangeDownload(history.outlines, blockbody.Options{
+		Class: resolver.Background, IsBackfill: true, ListSources: b.peers.ListConnected, OnComplete: b.storeIfComplete,
 	})
+	nextHeight := b.cursorHeight
+	if b.unstored = append(b.unstored, history); len(history.blocks) > 0 {
+		nextHeight = history.blocks[0].Header.Height - 1
+	}
+	b.finishStep(startTime, nextHeight, nil)
 	b.storeIfComplete()
 }
 
-// storeIfComplete also gives up bodies that the peers have pruned since they sent the outlines.
+// storeIfComplete stores the highest unstored response. It gives up bodies that the peers have
+// pruned since they sent the outlines.
 func (b *backfill) storeIfComplete() {
-	history, now := b.incomplete, b.ctx.Elapsed()
-	if history == nil {
+	if len(b.unstored) == 0 || b.isStoring {
 		return
 	}
+	history, now := b.unstored[0], b.ctx.Elapsed()
 	blocks := history.download.findBlocks()
-	isComplete := len(blocks) == len(history.outlines)
-	if !isComplete && now < history.download.getProgressTime()+b.tuning.ResponseTimeout {
+	if len(blocks) < len(history.outlines) {
+		if now >= b.getProgressTime()+b.tuning.ResponseTimeout && !b.isBusy {
+			b.dropUnstored()
+			b.gap, b.cursorHeight = history.gap, history.cursorHeight
+			b.handleUnavailableGap()
+		}
 		return
 	}
 	history.download.closeDownloads()
-	if b.incomplete = nil; !isComplete {
-		b.handleUnavailableGap()
-		return
-	}
 	for index, block := range blocks {
 		history.blocks[index].Block = block
 		b.refusedHeights = b.refusedHeights.Remove(interval.New(0, block.Header.Height))
 	}
-	nextHeight := b.cursorHeight
-	if len(history.blocks) > 0 {
-		nextHeight = history.blocks[0].Header.Height - 1
-	}
+	b.isStoring = true
 	b.ctx.RunChecked(loop.LaneSync, func() error { return b.appendHistory(history) }, func(err error) {
-		b.handleStoreError(err)
-		b.finishStep(now-history.verificationTime, nextHeight, nil)
+		if b.handleStoreError(err); len(history.blocks) > 0 && b.countMissingBlocks() == 0 {
+			b.ctx.Logger.Info("fetched the missing history")
+		}
+		b.pauseAfterWork(now, func() {
+			b.isStoring, b.storedAt, b.unstored = false, b.ctx.Elapsed(), slices.Delete(b.unstored, 0, 1)
+			b.storeIfComplete()
+			b.advanceBackfill()
+		})
 	})
+}
+
+// getProgressTime covers all downloads, because they wait for each other's pieces.
+func (b *backfill) getProgressTime() time.Duration {
+	progressTime := b.storedAt
+	for _, history := range b.unstored {
+		progressTime = max(progressTime, history.download.getProgressTime())
+	}
+	return progressTime
+}
+
+func (b *backfill) dropUnstored() {
+	for _, history := range b.unstored {
+		history.download.closeDownloads()
+	}
+	b.unstored = nil
 }
 
 func (b *backfill) appendHistory(history *verifiedHistory) error {

@@ -128,3 +128,20 @@ func TestFaultyPiecesDoNotStopOrCorruptReplayAndBackfill(t *testing.T) {
 		})
 	}
 }
+
+func TestBackfillFetchesSeveralRangesAtOnceAndResumesAfterTheirBodiesFail(t *testing.T) {
+	t.Parallel()
+	c := newSlowCluster(t, 1, getTestChain())
+	c.startNodes(2, longHeight)
+	client := c.startNodes(1, 0)[0]
+	c.useSmallPieces()
+	c.Filter = func(message *looptest.Message) bool { return !isServedPiece(message) || client.Height < longHeight }
+	c.requireHeight(client, longHeight, 8)
+	c.requireWithinSlots(2, "concurrent ranges", func() bool { return len(client.backfill.unstored) > 2 })
+	c.requireWithinSlots(20, "headers without their bodies", func() bool {
+		_, err := client.store.ReadVotes(1)
+		return err == nil
+	})
+	c.Filter = nil
+	c.requireHistory(client, 20)
+}

@@ -13,6 +13,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// minReplayRanges lets the download of a block of any size overlap the execution of its parent.
+const minReplayRanges = 2
+
 // replayRange is a range of heights above the tip. It gets its outlines, then their verification,
 // and then its batches.
 type replayRange struct {
@@ -198,7 +201,7 @@ func (r *replay) planRanges(nextHeight, claimedHeight uint64) []*replayRange {
 			return nil
 		}
 	}
-	for ; index < maxCount && nextHeight <= claimedHeight && totalBytes < r.tuning.MaxReplayBytes; index++ {
+	for ; index < maxCount && nextHeight <= claimedHeight && (totalBytes < r.tuning.MaxReplayBytes || index < minReplayRanges); index++ {
 		if index == len(r.ranges) || r.ranges[index].heights.First > nextHeight {
 			heights := blockstore.Range{First: nextHeight, Last: min(nextHeight+maxBlocksPerResponse-1, claimedHeight)}
 			if index < len(r.ranges) {

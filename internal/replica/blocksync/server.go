@@ -42,9 +42,11 @@ func serveStored[R any, P codec.Pointer[R], T codec.Value](s *server, kind wire.
 			return nil
 		})
 	}
-	resolver.Serve[R, P](s.resolver, resolver.Service[R]{
-		Kind: kind, Class: resolver.Background, MaxQueuedPerNode: s.tuning.MaxQueuedRequests, Handle: handle,
-	})
+	service := resolver.Service[R]{Kind: kind, Class: resolver.Background, MaxQueuedPerNode: s.tuning.MaxQueuedRequests, Handle: handle}
+	if kind == wire.KindSnapshotRequest {
+		service.MaxQueuedPerNode, service.BacklogWait = s.tuning.MaxQueuedPieces, s.tuning.MaxSyncServerWait
+	}
+	resolver.Serve[R, P](s.resolver, service)
 }
 
 // selectStoredBodies returns the highest part of heights that has bodies, up to one step of backfill.

@@ -25,6 +25,8 @@ type snapshotDownload struct {
 	offerGroup
 	// isCheaper is false if the download has started only because replay had stalled.
 	isCheaper bool
+	// askedNodes have got a probe since the download started.
+	askedNodes map[types.NodeID]bool
 	// checkpoint is nil unless it was ahead of the chain when the download started.
 	checkpoint *trust.Checkpoint
 	// set is the last validator set that is proven from the node's own.
@@ -57,7 +59,7 @@ func (y *stateSync) startDownload(group offerGroup) {
 	y.download = &snapshotDownload{
 		offerGroup: group, checkpoint: y.findCheckpointAhead(), slowAt: y.ctx.Elapsed() + y.tuning.DownloadStallTimeout,
 		set:       types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover},
-		isCheaper: y.estimateSavedBytes(group.offer) > 0,
+		isCheaper: y.estimateSavedBytes(group.offer) > 0, askedNodes: map[types.NodeID]bool{},
 	}
 }
 

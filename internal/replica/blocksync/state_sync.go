@@ -61,16 +61,18 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	lastSnapshotHeight := max(claimedHeight-claimedHeight%y.SnapshotIntervalBlocks, tip.Height)
 	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled() ||
 		y.estimateReplayBytes(lastSnapshotHeight, 0) > 0
-	if d := y.download; d != nil {
-		// A download can start while a restarted node has only its first connections.
+	d := y.download
+	if d != nil {
 		request.snapshotHeight = d.offer.getHeight()
 		hasFewSources := 2*len(d.sources) <= min(len(y.listPeersAt(request.snapshotHeight)), y.tuning.MaxOfferCount)
 		isUseful = hasFewSources || y.isSlow(d)
 	}
-	if !isUseful || now < y.nextProbeTime {
-		return
+	var sample []wire.Peer
+	if isUseful && now >= y.nextProbeTime {
+		sample = y.samplePeersAt(tip.Height + 2)
+	} else if d != nil && y.probe == nil && !y.isSlow(d) {
+		sample = y.takeUnaskedPeers(d)
 	}
-	sample := y.samplePeersAt(tip.Height + 2)
 	if len(sample) == 0 {
 		return
 	}
@@ -100,6 +102,17 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 			Timeout: y.tuning.ResponseTimeout, OnFailure: finishRequest,
 		})
 	}
+}
+
+// takeUnaskedPeers returns further possible sources of d, each once. A download can start while a restarted
+// node has only its first connections.
+func (y *stateSync) takeUnaskedPeers(d *snapshotDownload) (unasked []wire.Peer) {
+	for _, peer := range y.listPeersAt(d.offer.getHeight() + 1) {
+		if len(d.sources)+len(unasked) < y.tuning.MaxOfferCount && !d.askedNodes[peer.Node] && !slices.Contains(d.sources, peer) {
+			d.askedNodes[peer.Node], unasked = true, append(unasked, peer)
+		}
+	}
+	return unasked
 }
 
 // samplePeersAt returns up to MaxOfferCount random peers that claim height, the reliable ones first.

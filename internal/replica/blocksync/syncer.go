@@ -168,6 +168,18 @@ func (s *Syncer) Progress() Progress {
 	return progress
 }
 
+// IsCatchingUp reports whether the node is downloading the state or the blocks that it needs to vote. Old data would take the link from them.
+func (s *Syncer) IsCatchingUp() bool {
+	return (s.replay.isDownloading() && !s.replay.isStalled()) || s.stateSync.displacesReplay()
+}
+
+// IsFetchingBlock reports whether replay has verified the outline of the final block at height, and will import it.
+func (s *Syncer) IsFetchingBlock(height uint64) bool {
+	return slices.ContainsFunc(s.replay.ranges, func(planned *replayRange) bool {
+		return planned.download != nil && planned.heights.First <= height && height <= planned.getLastHeight()
+	})
+}
+
 // GetProvenHeader returns the highest block that a verified range or offer has shown to be final, or nil.
 func (s *Syncer) GetProvenHeader() *types.Header { return s.provenHeader }
 

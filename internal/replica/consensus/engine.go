@@ -324,6 +324,9 @@ func (e *Engine) getProvenHeight() uint64 {
 	return e.findMissingHeight(e.pending.provenHeader, e.GetSyncedHeader())
 }
 
+// IsBehind reports whether a peer has proven a block to be final that is more than one above the tip.
+func (e *Engine) IsBehind() bool { return e.getProvenHeight() > e.Chain.Finality().Header.Height+1 }
+
 // HandleLaterFinality takes a verified finality proof above the tip from a node that is no peer. A process that
 // is not active stores it, and signs nothing until it has that block, also after a restart.
 func (e *Engine) HandleLaterFinality(finality *types.Justification) {

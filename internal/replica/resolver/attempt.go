@@ -146,7 +146,12 @@ func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 	case response.IsRefused:
 		t.recordVerdict(a, ErrUnusable)
 	default:
-		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-response.getServerWait())
+		// A longer queue at the sources makes them no faster, and they would refuse further requests.
+		excusedWait := response.getServerWait()
+		if t.isPaced() {
+			excusedWait = min(excusedWait, r.tuning.MaxServerWait/2)
+		}
+		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-excusedWait)
 		if t.hasEnded {
 			return
 		}

@@ -33,7 +33,9 @@ const (
 // The origins of the fetches that no single node's claim has caused. Their callers bound them.
 const (
 	// HeightClaimOrigin is for blocks whose existence any peers claim.
-	HeightClaimOrigin types.NodeID = math.MaxUint32 - 2
+	HeightClaimOrigin types.NodeID = math.MaxUint32 - 3
+	// BackfillOrigin is for old blocks, behind which newer ones must not queue.
+	BackfillOrigin types.NodeID = math.MaxUint32 - 2
 	// ClientOrigin is for the requests of the node's clients.
 	ClientOrigin types.NodeID = math.MaxUint32 - 1
 	// LocalOrigin is for the node's own needs.
@@ -46,6 +48,7 @@ type Peers interface {
 	FindDelivery(peer wire.Peer) *peers.Delivery
 	GetHealth(node types.NodeID) peers.Health
 	IsSilent(node types.NodeID) bool
+	IsQuorumVoting() bool
 	IsSameSite(node types.NodeID) bool
 	ProbeUnmeasured()
 	EstimatePropagation(peer wire.Peer) time.Duration
@@ -74,13 +77,18 @@ func New(ctx *loop.Context, table Peers, isSaturated func() bool) *Resolver {
 	r := &Resolver{
 		ctx: ctx, peers: table, tuning: values, window: window{tuning: values},
 		uplink: uplink{
-			ctx: ctx, peers: table, tuning: values, isSaturated: isSaturated,
+			ctx: ctx, peers: table, tuning: values,
+			// Without a quorum, the clients wait for the peers that catch up.
+			isSaturated: func() bool { return isSaturated() && table.IsQuorumVoting() },
 			nodeBudgets: map[types.NodeID]ratelimit.Budget{},
 		},
 	}
 	r.dispatcher = loop.NewTrigger(ctx, r.dispatchTasks)
 	return r
 }
+
+// GetWindowBytes returns how many requested bytes the node's link and sources currently sustain.
+func (r *Resolver) GetWindowBytes() int { return r.window.getBytes() }
 
 // Envelope is the payload of every response.
 type Envelope struct {

@@ -31,12 +31,14 @@ func (t *Task) rankSource(candidate source, now time.Duration) sourceRank {
 	if last := t.attempts[node]; last != nil {
 		requestCount = last.requestCount
 	}
+	// A sync uses a source again once it is no longer avoided. It may need that link, and nothing else would clear the record.
+	hasFailed := delivery.FailureCount > 0 && !t.isPaced()
 	return sourceRank{
 		requestCount,
 		convertToInt(now < delivery.AvoidedUntil || r.peers.IsSilent(node)),
 		convertToInt(delivery.PendingBytes >= r.tuning.PeerBacklogBytes),
 		convertToInt(!r.peers.IsSameSite(node)),
-		convertToInt(delivery.FailureCount > 0),
+		convertToInt(hasFailed),
 		delivery.PendingBytes,
 		int(r.peers.GetHealth(node)),
 	}

@@ -104,3 +104,44 @@ func TestThrottlingOfADistantSourceEnds(t *testing.T) {
 func TestSlowSourceGetsTheNextRequestWhenItResponds(t *testing.T) {
 	requireSyncAfterALateResponse(t, 0, slot/2, 40, 22*slot)
 }
+
+// The only source needs 2 ms for each response, and pauses for a fifth of each slot, as if it voted.
+func TestSyncUsesABusySourceFullyWithoutRefusals(t *testing.T) {
+	const taskCount, serviceTime = 4000, 2 * time.Millisecond
+	c := newCluster(t, 1, resolver.Background)
+	server, requestCount := c.servers[0], 0
+	resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
+		Kind: wire.KindPieceRequest, Class: resolver.Background,
+		MaxQueuedPerNode: defaults.MaxQueuedPieces, BacklogWait: defaults.MaxSyncServerWait,
+		Handle: func(_ wire.Peer, _ *resolver.Encoded, respond func(codec.Value)) {
+			c.Schedule(max(slot/5-c.Elapsed()%slot, serviceTime), func() { respond(validItem) })
+		},
+	})
+	c.Filter = func(message *looptest.Message) bool {
+		if message.Kind == wire.KindPieceRequest {
+			requestCount++
+		}
+		return true
+	}
+	c.requireComplete(c.fetchPieces(taskCount, c.servers), taskCount*serviceTime*3/2)
+	if requestCount != taskCount {
+		t.Errorf("%d requests were sent, expected %d", requestCount, taskCount)
+	}
+}
+
+// The fetches are too few to give the first source a backlog, which would make the second preferable.
+func TestSyncReturnsToASourceThatHasRefused(t *testing.T) {
+	c := newCluster(t, 2, resolver.Background)
+	c.client.FindDelivery(c.servers[1].Peer).RecordFailure(c.Elapsed(), defaults.HedgeDelay)
+	c.RunFor(slot)
+	requestCount := 0
+	c.Filter = func(message *looptest.Message) bool {
+		if message.To == c.servers[1].Peer {
+			requestCount++
+		}
+		return true
+	}
+	if c.requireComplete(c.startSync(8, c.servers), slot); requestCount != 4 {
+		t.Errorf("the source got %d of 8 requests, expected half", requestCount)
+	}
+}

@@ -91,13 +91,19 @@ func (u *uplink) chargeResponse(class Class, node types.NodeID, sizeBytes int) {
 	isLimiting := u.getDelay(class) > 0 || nodeBudget.GetDelay(now, u.ctx.Slot/2) > 0
 	if isLimiting && !u.isMeasuring {
 		u.isMeasuring = true
-		u.peers.MeasureLinkQueueing(2*u.tuning.MaxLinkQueueing, u.adjustRate)
+		maxQueueing := u.tuning.MaxLinkQueueing
+		if !u.peers.IsQuorumVoting() {
+			maxQueueing = u.tuning.MaxStalledLinkQueueing
+		}
+		u.peers.MeasureLinkQueueing(maxQueueing+u.tuning.MaxLinkQueueing, func(queueing time.Duration) {
+			u.adjustRate(queueing > maxQueueing)
+		})
 	}
 }
 
-func (u *uplink) adjustRate(queueing time.Duration) {
+func (u *uplink) adjustRate(isLinkFull bool) {
 	factor := 1.5
-	if queueing > u.tuning.MaxLinkQueueing || u.isSaturated() {
+	if isLinkFull || u.isSaturated() {
 		factor = 0.5
 	}
 	u.bytesPerSecond = min(factor*u.getRate(), float64(u.tuning.MaxServedBytesPerSecond))

@@ -46,13 +46,18 @@ type Fetch struct {
 	// MaxLinkQueueing is the queueing on the node's own link above which the serving rate halves.
 	// It is also the burst of background responses.
 	MaxLinkQueueing time.Duration
+	// MaxStalledLinkQueueing replaces it while no quorum votes, since the next block then waits for the responses.
+	MaxStalledLinkQueueing time.Duration
 	// Background responses may take 1/WorkDivisor of a lane's time. While the node refuses clients,
 	// all responses may take 1/SaturatedWorkDivisor.
 	WorkDivisor, SaturatedWorkDivisor int
 	// MaxServerWait is the wait in a server's queue above which each node may queue only one request.
 	MaxServerWait time.Duration
-	// MaxQueuedRequests bounds the requests for blocks or snapshots of one kind and node in a server's queue.
-	MaxQueuedRequests int
+	// MaxSyncServerWait replaces it for pieces and parts, which also wait while the server votes.
+	MaxSyncServerWait time.Duration
+	// MaxQueuedRequests bounds the requests for blocks of one kind and node in a server's queue. MaxQueuedPieces
+	// does so for pieces and parts, of which a full window must fit.
+	MaxQueuedRequests, MaxQueuedPieces int
 
 	// MaxInlineBytes of batches travel with their block's outline, which saves a round trip.
 	MaxInlineBytes int
@@ -62,9 +67,10 @@ type Fetch struct {
 	CandidateLifetime time.Duration
 	// MaxReplayRanges and MaxReplayBytes bound the blocks that are fetched ahead of their execution.
 	MaxReplayRanges, MaxReplayBytes int
-	// A node that catches up keeps up to MaxEarlyBatchBytes of live batches, each for EarlyBatchLifetime.
-	MaxEarlyBatchBytes int
-	EarlyBatchLifetime time.Duration
+	// A node that catches up keeps up to MaxEarlyBatchBytes of live batches, or MaxEarlyBlocks times
+	// its last block if that is more, each for EarlyBatchLifetime.
+	MaxEarlyBatchBytes, MaxEarlyBlocks int
+	EarlyBatchLifetime                 time.Duration
 	// ReplayStallTimeout without progress of replay makes any newer snapshot worthwhile.
 	// The same time without a snapshot part suspends DisplacedReplayPause, if other peers have the blocks.
 	ReplayStallTimeout time.Duration
@@ -81,8 +87,6 @@ type Fetch struct {
 	// one part per MaxPartInterval. Backfill asks the peers for one gap for DownloadStallTimeout.
 	DownloadStallTimeout, MaxPartInterval time.Duration
 
-	// MaxBackfillPieces are fetched at once, so that backfill builds no queue on a voting node's link.
-	MaxBackfillPieces int
 	// After a step, backfill pauses for BackfillIdleRatio times its work, up to MaxBackfillPause.
 	BackfillIdleRatio int
 	MaxBackfillPause  time.Duration
@@ -121,10 +125,13 @@ func newFetch(slot time.Duration) Fetch {
 		UrgentRateFactor:        4,
 		NodeRateFactor:          2,
 		MaxLinkQueueing:         slot / 100,
+		MaxStalledLinkQueueing:  slot / 25,
 		WorkDivisor:             3,
 		SaturatedWorkDivisor:    16,
 		MaxServerWait:           slot / 8,
+		MaxSyncServerWait:       slot * 3 / 8,
 		MaxQueuedRequests:       16,
+		MaxQueuedPieces:         256,
 
 		MaxInlineBytes:     8 << 10,
 		PieceBytes:         48 << 10,
@@ -132,6 +139,7 @@ func newFetch(slot time.Duration) Fetch {
 		MaxReplayRanges:    8,
 		MaxReplayBytes:     32 << 20,
 		MaxEarlyBatchBytes: 128 << 20,
+		MaxEarlyBlocks:     6,
 		EarlyBatchLifetime: 48 * slot,
 		ReplayStallTimeout: 2 * slot,
 
@@ -144,7 +152,6 @@ func newFetch(slot time.Duration) Fetch {
 		DownloadStallTimeout: 8 * slot,
 		MaxPartInterval:      slot / 4,
 
-		MaxBackfillPieces: 4,
 		BackfillIdleRatio: 2,
 		MaxBackfillPause:  slot / 4,
 		MaxPassInterval:   32 * slot,

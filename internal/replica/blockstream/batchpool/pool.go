@@ -63,6 +63,9 @@ type Batch struct {
 
 // Pool is used on the loop only.
 type Pool struct {
+	// IsBehind, unless nil, reports whether the node lacks several blocks that are proven to be final.
+	IsBehind func() bool
+
 	ctx              *loop.Context
 	tuning           *tuning.Batches
 	receiver         *broadcast.BatchReceiver
@@ -303,6 +306,8 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
+	p.verification.deferred = slices.DeleteFunc(p.verification.deferred, func(batch *Batch) bool { return !batch.IsPending() })
+	p.queueDeferredBatches()
 	p.notifier.RunSoon()
 }
 

@@ -90,3 +90,15 @@ func TestBatchOfADistrustedSenderLosesItsAgeFromEarlierViews(t *testing.T) {
 		t.Errorf("%d bytes are overdue as soon as their sender is trusted again, expected 0", sizeBytes)
 	}
 }
+
+func TestBatchesAreNotVerifiedWhileTheNodeIsBehind(t *testing.T) {
+	p, isBehind := newTestPool(), true
+	p.IsBehind = func() bool { return isBehind }
+	if p.AdmitBatch(newTestBatch(0), true); p.CountUnverifiedBytes() != 0 {
+		t.Fatalf("%d bytes wait for the verifier, expected 0", p.CountUnverifiedBytes())
+	}
+	isBehind = false
+	if p.AdmitBatch(newTestBatch(1), true); p.CountUnverifiedBytes() != 2 {
+		t.Fatalf("%d bytes wait for the verifier, expected both batches", p.CountUnverifiedBytes())
+	}
+}

@@ -1,6 +1,7 @@
 package batchpool
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ type verification struct {
 	urgent      []*Batch
 	queue       fairqueue.Queue[types.NodeID, *Batch]
 	queuedBytes int
+	// deferred batches are in no queue yet.
+	deferred []*Batch
 
 	unconcluded      []*Batch
 	unconcludedBytes int
@@ -31,9 +34,23 @@ type verification struct {
 	busySince atomic.Int64
 }
 
+// queueVerification defers a batch that arrives while the node is behind. Its block is likely to be
+// final when the node gets there, and then needs no signature checks.
 func (p *Pool) queueVerification(batch *Batch) {
-	p.verification.queue.Push(batch.Sender, batch)
-	p.verification.queuedBytes += batch.CountBytes()
+	p.verification.deferred = append(p.verification.deferred, batch)
+	p.queueDeferredBatches()
+}
+
+func (p *Pool) queueDeferredBatches() {
+	v := &p.verification
+	if len(v.deferred) == 0 || (p.IsBehind != nil && p.IsBehind()) {
+		return
+	}
+	for _, batch := range v.deferred {
+		v.queue.Push(batch.Sender, batch)
+		v.queuedBytes += batch.CountBytes()
+	}
+	v.deferred = slices.Delete(v.deferred, 0, len(v.deferred))
 	p.verifyNext()
 }
 

@@ -36,6 +36,8 @@ type Dependencies struct {
 	Chain    *chain.Chain
 	Repairer *broadcast.Repairer
 	Batches  *batchpool.Pool
+	// IsSynced, unless nil, reports whether sync fetches a final block at height.
+	IsSynced func(height uint64) bool
 }
 
 // Pipeline is used on the loop only.
@@ -49,6 +51,7 @@ type Pipeline struct {
 	peers      *peers.Table
 	chain      *chain.Chain
 	batches    *batchpool.Pool
+	isSynced   func(height uint64) bool
 	streams    *broadcast.StreamReceiver
 	turn       schedule.Turn
 	receptions map[types.View]*reception
@@ -64,7 +67,7 @@ func New(ctx *loop.Context, dependencies Dependencies) *Pipeline {
 	p := &Pipeline{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, events: dependencies.Events, peers: dependencies.Peers,
 		chain: dependencies.Chain, batches: dependencies.Batches, receptions: map[types.View]*reception{},
-		missingIDViews: map[types.NodeID]types.View{},
+		missingIDViews: map[types.NodeID]types.View{}, isSynced: dependencies.IsSynced,
 	}
 	p.streams = broadcast.NewStreamReceiver(dependencies.Repairer, p)
 	loop.Handle(ctx, wire.KindOrderReport, p.handleReport)

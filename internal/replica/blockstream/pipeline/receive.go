@@ -120,6 +120,12 @@ func (p *Pipeline) resume(r *reception) {
 	if r.prologue == nil || r.isFinishing || r.isDone || r.view > p.turn.View {
 		return
 	}
+	if r.builder == nil && p.isSynced != nil && p.isSynced(r.prologue.Parent.Header.Height+1) {
+		// The stream would execute that block a second time, and check its signatures.
+		p.streams.Cancel(r.view)
+		r.isDone = true
+		return
+	}
 	if r.builder == nil {
 		var err error
 		r.builder, err = p.beginBlock(r.prologue, func(_ *types.Header, err error) { p.endReception(r, err) })

@@ -20,6 +20,7 @@ type Peers struct {
 	Healths      map[types.NodeID]peers.Health
 	LinkQueueing time.Duration
 	IsSaturated  bool
+	LacksQuorum  bool
 
 	deliveries map[wire.Peer]*peers.Delivery
 }
@@ -49,6 +50,9 @@ func (p *Peers) GetHealth(node types.NodeID) peers.Health { return p.Healths[nod
 
 // IsSilent implements resolver.Peers.
 func (p *Peers) IsSilent(node types.NodeID) bool { return p.Healths[node] == peers.Down }
+
+// IsQuorumVoting implements resolver.Peers.
+func (p *Peers) IsQuorumVoting() bool { return !p.LacksQuorum }
 
 // IsSameSite implements resolver.Peers.
 func (p *Peers) IsSameSite(node types.NodeID) bool { return p.RemoteRoundTrips[node] == 0 }
