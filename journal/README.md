@@ -255,6 +255,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [A late node served receipts between two forks unmarked](late-node-knew-only-a-higher-fork.md)
 - [A node that synced from halted peers served disputed blocks unmarked](late-node-served-a-disputed-block.md)
 - [Penalties that took over 6 slots](late-penalties.md)
+- [A late write to the digest store looked like a rollback](late-swap-looked-like-a-rollback.md)
 - [Any key of a member could use up the lease IDs of `tx submit`](lease-ids-used-by-another-key.md)
 - [The leases of approved transfers caused timeouts](leases-of-approved-transfers.md)
 - [Runs on two machines paid one payment under two IDs](leases-of-payment-runs.md)

@@ -211,6 +211,19 @@ func (s *Signer) matchEntry(from *incarnation) (types.Hash, error) {
 	}
 }
 
+// completeSwap succeeds once the store has the digest of from. If it has the predecessor's, the swap between them may
+// still be on its way, and must not arrive after the record has dropped that digest. So it is repeated first.
+func (s *Signer) completeSwap(from *incarnation) error {
+	found, err := s.matchEntry(from)
+	if err != nil || found == from.digest {
+		return err
+	}
+	if err = s.findStore(from.location).SwapDigest(from.ID, found, from.digest); errors.Is(err, ErrDigestMismatch) {
+		_, err = s.matchEntry(from)
+	}
+	return err
+}
+
 // resumeIncarnation runs at the start, and reports whether a store shows the record to be outdated.
 func (s *Signer) resumeIncarnation() (isOutdated bool) {
 	own := &s.record.incarnation
@@ -220,9 +233,8 @@ func (s *Signer) resumeIncarnation() (isOutdated bool) {
 		}
 		return isOutdated
 	}
-	found, err := s.matchEntry(own)
+	err := s.completeSwap(own)
 	if err == nil {
-		own.digest = found
 		return false
 	}
 	if s.resumeSuspended() != nil {
@@ -250,9 +262,9 @@ func (s *Signer) resumeSuspended() error {
 	if suspended == nil {
 		return errNoEntry
 	}
-	found, err := s.matchEntry(suspended)
+	err := s.completeSwap(suspended)
 	if err == nil {
-		suspended.digest, suspended.IsMarkedStandby = found, s.record.incarnation.IsMarkedStandby
+		suspended.IsMarkedStandby = s.record.incarnation.IsMarkedStandby
 		s.record.incarnation = *suspended
 	}
 	if err == nil || isEntryLost(err) {

@@ -17,6 +17,7 @@ type memoryStore struct {
 	digests              map[types.IncarnationID]types.Hash
 	isDown, losesReplies bool
 	swapCount            int
+	beforeSwap           func()
 }
 
 var errStoreDown = errors.New("the store is down")
@@ -33,6 +34,9 @@ func (m *memoryStore) LoadDigest(id types.IncarnationID) (types.Hash, error) {
 }
 
 func (m *memoryStore) SwapDigest(id types.IncarnationID, expected, next types.Hash) error {
+	if m.beforeSwap != nil {
+		m.beforeSwap()
+	}
 	isMatch := m.digests[id] == expected
 	if m.swapCount++; isMatch && (!m.isDown || m.losesReplies) {
 		m.digests[id] = next
@@ -276,4 +280,24 @@ func TestNoIncarnationApprovesConflictingLinks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The store applies a swap long after it has reported its failure, and the process crashes before its first swap after the outage.
+func TestLateSwapDoesNotLookLikeARollback(t *testing.T) {
+	h := startHost(newMemoryStore())
+	id := h.GetState().ID
+	h.persistent.isDown = true
+	h.approve(id, 2)
+	late := *h.record.suspended
+	h.persistent.isDown = false
+	var crashed *vfs.MemFS
+	var crashedDigest types.Hash
+	h.persistent.beforeSwap = func() { crashed, crashedDigest = h.copyDisk(), h.persistent.digests[id] }
+	h.sign(Request{Fence: &Fence{Entry: id, ReturnsToStore: true}})
+	// The process has crashed before its last swap.
+	h.disk, h.persistent.digests[id], h.persistent.beforeSwap = crashed, crashedDigest, nil
+	_ = h.persistent.SwapDigest(id, late.previousDigest, late.digest) // It fails if the signer has repeated it.
+	if stored := h.restart(); stored.IsOutdated || !h.approve(id, 4) {
+		t.Errorf("IsOutdated is %t, and the ID is kept: %t", stored.IsOutdated, h.GetState().ID == id)
+	}
 }
