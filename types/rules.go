@@ -17,6 +17,8 @@ const (
 	// MinLiveProtocolVersion is the lowest version of a new block. Blocks of lower
 	// versions are only replayed.
 	MinLiveProtocolVersion ProtocolVersion = 3
+	// MinPeerProtocolVersion is the version that a peer's release must support, also on a chain of a lower version.
+	MinPeerProtocolVersion ProtocolVersion = 4
 )
 
 // Rules are the validity rules of one protocol version. Code reads a field of
@@ -73,11 +75,6 @@ type Rules struct {
 	// has attested, at one of the block's AttestationLifetimeBlocks latest ancestors. The state has their hashes.
 	HasKeepers                bool
 	AttestationLifetimeBlocks uint64
-	// RelaysLaterKinds is set if envelopes can carry queries, their replies, and the message kinds
-	// that the first release of version 3 lacks.
-	RelaysLaterKinds bool
-	// HasReplyFlags is set if every node decodes the further flags of a reply to a recovery query.
-	HasReplyFlags bool
 	// CountsEntries is set if the state counts the debits and credits of each account, so that a list of entries is provably complete.
 	CountsEntries bool
 	// HasDetailsRoot is set if Results.DetailsRoot commits to the details of the settled transfers.
@@ -275,8 +272,6 @@ func buildProtocolRules() []Rules {
 	version4.RequiresBondedStake = true
 	version4.ForfeitsReplacedKeyRewards = true
 	version4.ChecksForgottenIDs = true
-	version4.RelaysLaterKinds = true
-	version4.HasReplyFlags = true
 	version4.CountsEntries = true
 	version4.HasDetailsRoot = true
 	version4.MaxFormerOwnerKeys = 1024

@@ -31,7 +31,7 @@ type session struct {
 
 func (m *Mesh) newHello() hello {
 	return hello{
-		lowestVersion: uint16(types.MinLiveProtocolVersion), highestVersion: uint16(types.MaxProtocolVersion()),
+		lowestVersion: uint16(types.MinPeerProtocolVersion), highestVersion: uint16(types.MaxProtocolVersion()),
 		genesisHash: m.config.GenesisHash, sender: m.identity,
 	}
 }

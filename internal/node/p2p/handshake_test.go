@@ -60,6 +60,7 @@ func TestInvalidHelloClosesOnlyItsConnection(t *testing.T) {
 	for input, expectedLog := range map[string]string{
 		"GET / HT":             "hello starts with",
 		"MRRW\x00\x00\x00\x01": "the peer supports protocol versions 0 to 1",
+		"MRRW\x00\x03\x00\x03": "the peer supports protocol versions 3 to 3",
 		"MRRW\x00\xff\x01\x00": "the peer supports protocol versions 255 to 256",
 		"":                     "i/o timeout",
 	} {

@@ -57,9 +57,9 @@ func (h hello) encode() []byte {
 
 // checkVersionRange requires a version that both releases support. The chain selects the one in use.
 func checkVersionRange(lowest, highest uint16) error {
-	localLowest, localHighest := uint16(types.MinLiveProtocolVersion), uint16(types.MaxProtocolVersion())
+	localLowest, localHighest := uint16(types.MinPeerProtocolVersion), uint16(types.MaxProtocolVersion())
 	if max(lowest, localLowest) > min(highest, localHighest) {
-		return fmt.Errorf("%w: the peer supports protocol versions %d to %d, and this release %d to %d",
+		return fmt.Errorf("%w: the peer supports protocol versions %d to %d, and this release connects to %d to %d: upgrade the older one",
 			errProtocol, lowest, highest, localLowest, localHighest)
 	}
 	return nil

@@ -33,14 +33,14 @@ func hashHellos(dialerHello, acceptorHello hello) string {
 }
 
 // listProtocols returns the ALPN protocols of a connection. Each name has a digest of both hellos, which binds
-// them to the transcript that each side signs. It also has a count of message kinds above wire.BaseKindCount,
-// and both sides offer all counts that they support, the highest first.
+// them to the transcript that each side signs. It also has a count of message kinds.
+// Both sides offer all counts from their own down to wire.BaseKindCount.
 func (m *Mesh) listProtocols(dialerHello, acceptorHello hello) (protocols []string) {
 	baseProtocol := "marrow/" + hashHellos(dialerHello, acceptorHello)
-	for kindCount := m.limits.kindCount; kindCount > wire.BaseKindCount; kindCount-- {
+	for kindCount := m.limits.kindCount; kindCount >= wire.BaseKindCount; kindCount-- {
 		protocols = append(protocols, fmt.Sprintf("%s%s%d", baseProtocol, kindCountSeparator, kindCount))
 	}
-	return append(protocols, baseProtocol)
+	return protocols
 }
 
 // newTLSConfig pins remoteKey, and offers the protocols of a connection.

@@ -26,7 +26,6 @@ type coverage struct {
 // SetTip records the finalized block, and the registry after it.
 func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
 	t.SetFinalized(header.Height, registry.Set)
-	t.SetRules(header.Rules())
 	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
 	t.coverage = coverage{tipSlot: header.Slot}
 	for rank, node := range t.byStake {

@@ -61,7 +61,7 @@ type relayNode struct{ *Table }
 
 func (n relayNode) IsValidator(node types.NodeID) bool { return n.getStake(node) > 0 }
 
-func (n relayNode) GetTip() (height uint64, rules *types.Rules) { return n.height, n.rules }
+func (n relayNode) GetHeight() uint64 { return n.height }
 
 // FindPath dials a destination that the node has not needed so far.
 func (n relayNode) FindPath(destination wire.Peer) func(wire.Kind, []byte) {

@@ -342,25 +342,18 @@ func TestFailoverIgnoresRelayedMessages(t *testing.T) {
 	}
 }
 
-// An earlier release closes its connection to the relay after an envelope with a kind that it cannot decode.
-func TestLaterKindsAreRelayedOnlyUnderRulesThatExcludeEarlierReleases(t *testing.T) {
+func TestQueriesAndLaterKindsAreRelayed(t *testing.T) {
 	for _, kind := range []wire.Kind{wire.KindQuery, wire.KindQueryReply, wire.KindHandover, wire.KindBatchConfirmation} {
-		for _, versions := range [][2]types.ProtocolVersion{{3, 4}, {4, 3}, {4, 4}} {
-			s, isReceived := newThreeSites(), false
-			for _, node := range s.nodes {
-				node.table.SetRules(versions[1].Rules())
-			}
-			s.nodes[0].table.SetRules(versions[0].Rules())
-			s.nodes[1].Context.HandlePayload(kind, func(wire.Peer, []byte) error {
-				isReceived = true
-				return nil
-			})
-			s.isDropped = cutSites(0)
-			s.broadcastFor(1)
-			s.nodes[0].table.SendTo(1, kind, []byte("payload"))
-			if s.RunFor(slot); isReceived != (versions[0] == versions[1]) {
-				t.Errorf("%v with versions %v at the origin and the relays: received is %t", kind, versions, isReceived)
-			}
+		s, isReceived := newThreeSites(), false
+		s.nodes[1].Context.HandlePayload(kind, func(wire.Peer, []byte) error {
+			isReceived = true
+			return nil
+		})
+		s.isDropped = cutSites(0)
+		s.broadcastFor(1)
+		s.nodes[0].table.SendTo(1, kind, []byte("payload"))
+		if s.RunFor(slot); !isReceived {
+			t.Errorf("%v did not arrive through a relay", kind)
 		}
 	}
 }

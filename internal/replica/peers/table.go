@@ -77,7 +77,6 @@ type Table struct {
 	isSlow          bool
 	lastSkippedView types.View
 	height          uint64
-	rules           *types.Rules
 	set             *types.ValidatorSet
 	byStake         []types.NodeID
 	coverage
@@ -105,8 +104,8 @@ type Table struct {
 func NewTable(ctx *loop.Context, instanceID uint64, keys Keys) *Table {
 	t := &Table{
 		ctx: ctx, tuning: &ctx.Tuning().Peers, self: wire.Peer{Instance: instanceID},
-		instances: map[types.NodeID][]*instance{}, rules: types.MinLiveProtocolVersion.Rules(),
-		Demand: topology.NewDemand(ctx), heldMessages: map[types.NodeID][]heldMessage{},
+		instances: map[types.NodeID][]*instance{},
+		Demand:    topology.NewDemand(ctx), heldMessages: map[types.NodeID][]heldMessage{},
 	}
 	for duty := range t.failures {
 		t.failures[duty] = map[types.NodeID]failureRecord{}
@@ -139,9 +138,6 @@ func (t *Table) SetFinalized(height uint64, set *types.ValidatorSet) {
 		t.set, t.byStake = set, SortByStake(set)
 	}
 }
-
-// SetRules records the rules of the finalized tip.
-func (t *Table) SetRules(rules *types.Rules) { t.rules = rules }
 
 // getStake returns zero for a node that is no validator, and before SetFinalized.
 func (t *Table) getStake(node types.NodeID) uint64 {
@@ -279,7 +275,7 @@ func (t *Table) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 				t.ctx.Fail(err)
 			}
 		})
-	case kind.IsRelayableUnder(t.rules):
+	case kind.IsRelayable():
 		t.router.sendMessage(peer, kind, payload)
 	default:
 		t.ctx.Send(peer, kind, payload)

@@ -39,8 +39,8 @@ type Node interface {
 	IsSelf(node types.NodeID) bool
 	FindPreferred(node types.NodeID) (wire.Peer, bool)
 	IsValidator(node types.NodeID) bool
-	// GetTip returns the finalized height, and the rules of that block.
-	GetTip() (height uint64, rules *types.Rules)
+	// GetHeight returns the finalized height.
+	GetHeight() uint64
 	// FindPath returns a function that sends to destination, or nil if that is unreachable.
 	FindPath(destination wire.Peer) func(kind wire.Kind, payload []byte)
 	// HandleRelayed takes the first valid copy of an envelope for this process. An error blocks its origin.
@@ -103,7 +103,7 @@ func (e *Endpoint) Send(destination wire.Peer, kind wire.Kind, payload []byte, r
 		return
 	}
 	target.lastSequence++
-	height, _ := e.node.GetTip()
+	height := e.node.GetHeight()
 	message := &Envelope{Payload: payload, Header: Header{
 		Origin: e.node.SelfPeer(), Destination: destination,
 		Sequence: target.lastSequence, Height: height, Kind: kind,
@@ -148,8 +148,7 @@ func (e *Endpoint) forwardEnvelope(message *Envelope, encoded []byte) {
 	e.ctx.SetMessageCost(len(encoded) + envelopeCostBytes)
 	// The destination may reach neither instance of a pair, so the relay applies rule 14 for it.
 	preferred, _ := e.node.FindPreferred(message.Origin.Node)
-	_, rules := e.node.GetTip()
-	if !message.Kind.IsRelayableUnder(rules) || (message.Kind == wire.KindQuery && preferred != message.Origin) {
+	if message.Kind == wire.KindQuery && preferred != message.Origin {
 		return
 	}
 	from, to := &e.getRemote(message.Origin.Node).forwardedFrom, &e.getRemote(message.Destination.Node).forwardedTo
@@ -172,7 +171,7 @@ func (e *Endpoint) tryChargeBudgets(first, second *ratelimit.Budget, sizeBytes i
 }
 
 func (e *Endpoint) isExpired(height uint64) bool {
-	ownHeight, _ := e.node.GetTip()
+	ownHeight := e.node.GetHeight()
 	return height < ownHeight-min(ownHeight, e.tuning.EnvelopeLifetimeBlocks)
 }
 

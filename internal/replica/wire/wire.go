@@ -95,9 +95,9 @@ const (
 	KindCount
 )
 
-// BaseKindCount is the KindCount of the first release with protocol version 3. A later kind must be
+// BaseKindCount is the KindCount of the release with types.MinPeerProtocolVersion. A later kind must be
 // optional, because it is not sent to a peer that lacks it.
-const BaseKindCount = KindHandover
+const BaseKindCount = KindIncarnation
 
 const (
 	maxControlBytes = 32 << 10
@@ -186,12 +186,6 @@ func (k Kind) IsRelayable() bool {
 // IsRelayedRequest reports whether requests of the kind and their responses use relays. Any other data
 // has sources that a direct connection reaches, but only certain nodes can attest a payment.
 func (k Kind) IsRelayedRequest() bool { return k == KindAttestationRequest }
-
-// IsRelayableUnder is IsRelayable for every release that can follow a chain with rules. An envelope
-// with any other kind would make such a release close its connection to the relay.
-func (k Kind) IsRelayableUnder(rules *types.Rules) bool {
-	return k.IsRelayable() && (rules.RelaysLaterKinds || (k != KindQuery && k != KindQueryReply && k < BaseKindCount))
-}
 
 // MaxBytes returns the payload size limit of a valid kind.
 func (k Kind) MaxBytes() int { return kinds[k].maxBytes }

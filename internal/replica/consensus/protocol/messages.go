@@ -201,11 +201,9 @@ type Nonce uint64
 // Code defines the binary layout.
 func (n *Nonce) Code(c *codec.Coder) { c.Uint64((*uint64)(n)) }
 
-// NewNonce returns a non-zero nonce for which AcceptsFlags is true.
+// NewNonce returns a non-zero nonce. It is even, because on a chain of protocol version 3 the previous
+// release omits the ReplyFlags for an odd one.
 func NewNonce(random uint64) Nonce { return Nonce(random&^1 | 2) }
-
-// AcceptsFlags reports whether the sender of the query decodes ReplyFlags. The releases before protocol version 4 send only odd nonces.
-func (n Nonce) AcceptsFlags() bool { return n&1 == 0 }
 
 // Query is that of package recovery. Status is present in the second one.
 type Query struct {
@@ -224,7 +222,7 @@ type QueryReply struct {
 	Nonce               Nonce
 	IsActive, IsCurrent bool
 	Status              Status
-	// ReplyFlags are encoded only if one is set, which needs Rules.HasReplyFlags or Nonce.AcceptsFlags.
+	// ReplyFlags are encoded only if one is set.
 	ReplyFlags
 }
 

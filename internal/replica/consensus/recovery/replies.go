@@ -105,10 +105,8 @@ func (p *Process) sendReply(sender wire.Peer, nonce protocol.Nonce) {
 			Nonce: nonce, Status: *stored,
 			IsActive: wasActive && p.Peers.Role() == peers.RoleActive, IsCurrent: wasCurrent && p.isCurrent,
 		}
-		if nonce.AcceptsFlags() || p.Chain.Finality().Header.Rules().HasReplyFlags {
-			pairs, set := p.listKnownPairs(), p.Engine.GetTurn().Set
-			reply.IsInPairedThird = pairs.Has(sender.Node) && set.ReachesThird(set.SumStake(pairs))
-		}
+		pairs, set := p.listKnownPairs(), p.Engine.GetTurn().Set
+		reply.IsInPairedThird = pairs.Has(sender.Node) && set.ReachesThird(set.SumStake(pairs))
 		p.Peers.Send(sender, wire.KindQueryReply, codec.Encode(reply))
 		latest := p.replies.unanswered[sender]
 		if delete(p.replies.unanswered, sender); latest != nonce {
