@@ -24,6 +24,6 @@ var defaultLimits = limits{
 	helloTimeout:         5 * time.Second,
 	handshakeTimeout:     30 * time.Second,
 	maxInboundHandshakes: 1024,
-	reassemblyBytes:      256 << 20,
+	reassemblyBytes:      wire.MaxBlockMessageBytes + 10<<20,
 	kindCount:            wire.KindCount,
 }
