@@ -28,6 +28,8 @@ var (
 	serialNumberPattern = regexp.MustCompile(`^([a-z\d/-]*\d{3}[-/]\d{3}[a-z\d/-]*|\d{6,}-\d+)$`)
 	// letterSuffixPattern is no hour, although a and p can follow one.
 	letterSuffixPattern = regexp.MustCompile(`^[1-9]\d{2,}-?[a-z]$`)
+	// uuidPattern has no value, although its letters can spell a month or a currency, as in "9763dec".
+	uuidPattern = regexp.MustCompile(`^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$`)
 
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
 	errorValuePattern    = regexp.MustCompile(`^(#N/A|#FMT|#[A-Z/0]+[!?]|#{3,}|Err:\d{3})$`)
@@ -87,7 +89,7 @@ func mayBeValue(text string) bool {
 		return !slices.ContainsFunc(words, func(word string) bool { return !isInSet(word) })
 	}
 	switch {
-	case strings.ContainsAny(text, "_#"):
+	case strings.ContainsAny(text, "_#") || uuidPattern.MatchString(text):
 		return false
 	case !strings.ContainsAny(text, digits):
 		return areAllWords(func(word string) bool { return booleanWords[word] })

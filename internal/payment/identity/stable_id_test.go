@@ -17,7 +17,8 @@ import (
 func TestOrdinaryIDsAreStable(t *testing.T) {
 	const ids = `0|7|123456789012345|a|bob|May|inv-007|INV1001|2027-01-ann|2027-01-bob|Invoice 12|PO-17|SO-1001|` +
 		`A1|1001a|u-1|#17|12_3|` +
-		`2027-001|2027/0001|20270115-1|F2027-001|3a4b1c|RE 2027/12|order:7|00000000-0000-4000-8000-000000000001`
+		`2027-001|2027/0001|20270115-1|F2027-001|3a4b1c|RE 2027/12|order:7|00000000-0000-4000-8000-000000000001|` +
+		`a47f91a8-5a47-49d1-a83f-0520dec9f10d|D57A5606-C02E-4D55-A49B-6D6849763DEC`
 	for id := range strings.SplitSeq(ids, "|") {
 		if err := CheckStable(id); err != nil {
 			t.Error(err)
