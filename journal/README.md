@@ -38,6 +38,8 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [What a successor takes from the discarded blocks](fork-recovery.md)
 - [Full links and arbitrary messages in tests](full-links-in-tests.md)
 - [Batches on full links](full-links.md)
+- [The gateway's speed](gateway-speed.md)
+- [A gateway without state](gateway.md)
 - [The history index: purpose-built sorted runs instead of Pebble](history-index.md)
 - [Holds and queues](holds-and-queues.md)
 - [100 million accounts](hundred-million-accounts.md)

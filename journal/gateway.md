@@ -57,7 +57,9 @@ A client certificate is optional in the handshake and required on each protected
 | Find | Fix |
 | --- | --- |
 | A JSON payment with a reused ID, the same amount and another customer in its details got the first one's receipt. Between two banks, the accounts are always the same. | The memo ends with a hash of the ID and the details, as that of a message does. A secondary ID would not do: it is no part of the item. |
+| The first such hash was unkeyed, so any member could test a million names per second against it. | An HMAC, whose key is a signature that is never published. After a change of the signing key, a conflict is checked against the decrypted details. |
 | An acceptance through a second gateway, whose node lagged by a block, got 404: five times in seven minutes of faults. | An action repeats its lookup until it succeeds, or a block later than the request lacks the payment. |
+| For 27 days after an upgrade, messages without an `EndToEndId` were refused as possible payments of an earlier release, with no remedy. | `--confirm-new-messages` |
 | 2,000 recalls from any member delayed an inbox by 6.7 s, one lookup each, so third parties' instant payments timed out. | A page's events are converted concurrently, and share lookups. |
 
 The first inbox also dropped a recall whose payment was unknown. That let a node hide an event by one false lookup. Now only a receipt of a payment between other members drops it.

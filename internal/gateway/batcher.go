@@ -19,7 +19,7 @@ const (
 // batcher combines the inputs of concurrent requests, so that they share one signature, request and proof.
 //
 // A block finishes thousands of requests at once. The batcher resumes one batch at a time, oldest first,
-// so the time to answer them adds to the shortest waits. journal/gateway.md has the measurements.
+// so the time to answer them adds to the shortest waits. journal/gateway-speed.md has the measurements.
 type batcher[Input, Output any] struct {
 	// getDelay returns how long the first input of a new batch waits for others.
 	getDelay func() time.Duration

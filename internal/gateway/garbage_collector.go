@@ -19,7 +19,7 @@ const (
 )
 
 // collectionScheduler collects garbage a quarter of a slot after a block. Few requests wait then, so there is little
-// to mark, and the delay moves no payment into a later block. journal/gateway.md has the measurements.
+// to mark, and the delay moves no payment into a later block. journal/gateway-speed.md has the measurements.
 type collectionScheduler struct {
 	slot time.Duration
 	// isScheduled stays set for half a slot.

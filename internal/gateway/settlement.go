@@ -16,7 +16,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// journal/gateway.md has the measurements behind these. A divisor applies to the slot.
+// journal/gateway-speed.md has the measurements behind these. A divisor applies to the slot.
 const (
 	lookupBatchDelay  = 2 * time.Millisecond
 	minPaymentDelay   = 5 * time.Millisecond

@@ -1,2 +1,2 @@
-// Package gatewaybench measures a gateway process under an open-loop load. docs/gateway.md has its command.
+// Package gatewaybench measures a gateway process under an open-loop load. docs/gateway-operations.md has its command.
 package gatewaybench

@@ -42,6 +42,7 @@ var (
 	usesToken    = flag.Bool("softhsm", false, "sign with a key in SoftHSM")
 	usesHTTP1    = flag.Bool("http1", false, "use one connection per waiting message")
 	basePort     = flag.Int("base-port", 0, "the first of 16 ports (default any free ones)")
+	isInstant    = flag.Bool("instant", false, "send instant payments to one payee, which accepts them, and wait for the final statuses")
 	readsInbox   = flag.Bool("inbox", false, "also read the inbox of the busiest payee, through a second gateway")
 )
 
@@ -167,14 +168,21 @@ func (g *gatewayProcess) sendRequest(ctx context.Context, number int, method, pa
 
 func formatBIC(memberIndex int) string { return fmt.Sprintf("BAN%cDEFFXXX", 'A'+memberIndex) }
 
-// newMessageSource returns plain SEPA payments with the fields of the sample, for payees of very different frequencies.
+// newMessageSource returns SEPA payments with the fields of the sample, for payees of very different frequencies.
 func newMessageSource() func(number int) (message, uetr string, payeeIndex int) {
 	sample := string(testnet.Must(os.ReadFile(filepath.FromSlash("../../payment/iso20022/testdata/instant-payment.xml"))))
-	template := strings.NewReplacer("<Cd>INST</Cd>", "<Cd>CORE</Cd>", "2027-01-08", "2026-01-08", "ACMEDEFFXXX", formatBIC(0), "1250.50", "%[1]s",
+	if !*isInstant {
+		sample = strings.Replace(sample, "<Cd>INST</Cd>", "<Cd>CORE</Cd>", 1)
+	}
+	template := strings.NewReplacer("2027-01-08T09:30:00.123+01:00", "%[5]s", "2027-01-08", "2026-01-08", "ACMEDEFFXXX", formatBIC(0), "1250.50", "%[1]s",
 		"000017", "%[2]d", "-17<", "-%[2]d<", "2027-0042", "%[2]d", "7f3c0a52-9d1e-4b6a-8c21-5e0f4d7a9b13", "%[3]s", "BIRCDEFFXXX", "%[4]s").Replace(sample)
 	return func(number int) (string, string, int) {
 		uetr, payeeIndex := uuid.NewString(), firstPayeeMember+min(int(rand.ExpFloat64()*2), memberCount-firstPayeeMember-1)
-		return fmt.Sprintf(template, types.FormatAmount(1+rand.Uint64N(100_00), 2), number, uetr, formatBIC(payeeIndex)), uetr, payeeIndex
+		if *isInstant {
+			payeeIndex = firstPayeeMember
+		}
+		amount, now := types.FormatAmount(1+rand.Uint64N(100_00), 2), time.Now().Format(time.RFC3339Nano)
+		return fmt.Sprintf(template, amount, number, uetr, formatBIC(payeeIndex), now), uetr, payeeIndex
 	}
 }
 
@@ -225,11 +233,15 @@ func (t *testBed) logBlocks(startTime time.Time, interval time.Duration, latenci
 
 // followInbox reads events until it has getExpectedCount, which is negative while the load runs.
 func (g *gatewayProcess) followInbox(getExpectedCount func() int64) (delays []time.Duration) {
+	var answers sync.WaitGroup
+	defer answers.Wait()
 	for cursor := ""; getExpectedCount() < 0 || int64(len(delays)) < getExpectedCount(); {
 		answer, err := g.sendRequest(g.Context(), 0, http.MethodGet, "/v1/inbox?format=iso20022&wait=1s&limit=10000&cursor="+cursor, "")
 		var page struct {
 			Events []struct {
 				BlockTime time.Time `json:"block_time"`
+				Type      string    `json:"type"`
+				Cursor    string    `json:"cursor"`
 			} `json:"events"`
 			NextCursor string `json:"next_cursor"`
 		}
@@ -238,11 +250,25 @@ func (g *gatewayProcess) followInbox(getExpectedCount func() int64) (delays []ti
 			break
 		}
 		for _, event := range page.Events {
-			delays = append(delays, time.Since(event.BlockTime))
+			if event.Type != "status" {
+				delays = append(delays, time.Since(event.BlockTime))
+			}
+			if number := len(delays); event.Type == "hold" {
+				answers.Go(func() { g.acceptHold(number, event.Cursor) })
+			}
 		}
 		cursor = page.NextCursor
 	}
 	return slices.Sorted(slices.Values(delays))
+}
+
+func (g *gatewayProcess) acceptHold(number int, cursor string) {
+	messageID, _, _ := strings.Cut(cursor, "~")
+	const template = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt><GrpHdr><MsgId>%d</MsgId></GrpHdr>
+		<TxInfAndSts><OrgnlGrpInf><OrgnlMsgId>%s</OrgnlMsgId></OrgnlGrpInf><TxSts>ACCP</TxSts></TxInfAndSts></FIToFIPmtStsRpt></Document>`
+	if _, err := g.sendRequest(g.Context(), number, http.MethodPost, "/v1/payments", fmt.Sprintf(template, number, messageID)); err != nil && !g.Failed() {
+		g.Error(err)
+	}
 }
 
 func getQuantileMilliseconds(sorted []time.Duration, fraction float64) float64 {
@@ -263,7 +289,7 @@ func BenchmarkSingleMessages(b *testing.B) {
 	payer, keys := t.startGateway(0, key, *gatewayCPUs), testnet.Must(t.ReadMemberKeys())
 	var background sync.WaitGroup
 	var inboxCount, expectedInboxCount atomic.Int64
-	if expectedInboxCount.Store(-1); *readsInbox {
+	if expectedInboxCount.Store(-1); *readsInbox || *isInstant {
 		payee := t.startGateway(firstPayeeMember, t.ResolvePath(t.Members[firstPayeeMember].Key), "")
 		background.Go(func() {
 			delays := payee.followInbox(expectedInboxCount.Load)
@@ -284,12 +310,16 @@ func BenchmarkSingleMessages(b *testing.B) {
 			return err
 		})
 	})
+	path := "/v1/payments"
+	if *isInstant {
+		path += "?wait=final"
+	}
 	latencies := t.runLoad(startTime, *paymentRate, func(number int) error {
 		message, uetr, payeeIndex := newMessage(number)
 		if payeeIndex == firstPayeeMember {
 			inboxCount.Add(1)
 		}
-		answer, err := payer.sendRequest(b.Context(), number, http.MethodPost, "/v1/payments", message)
+		answer, err := payer.sendRequest(b.Context(), number, http.MethodPost, path, message)
 		if err == nil && (!strings.Contains(answer, "<TxSts>ACSC<") || !strings.Contains(answer, uetr)) {
 			err = fmt.Errorf("the answer does not confirm %s: %s", uetr, answer)
 		}
