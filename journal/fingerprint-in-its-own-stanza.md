@@ -7,7 +7,7 @@ Digests of 16 and 32 bits refused correct files.
 
 **Cause.** The nonce had room for 11 bytes, so each digest mixed references, accounts and dates. Every way in which one of them can change needed its own rule, for each kind of key.
 
-**Fix.** The fingerprint is [a stanza](../docs/formats.md#details), which readers of commit 3c61a0d skip. Each reference has 64 bits, and the date is plain. One table of rules serves all keys: two exports are one payment
+**Fix.** The fingerprint is [a stanza](../docs/formats-details.md#details), which readers of commit 3c61a0d skip. Each reference has 64 bits, and the date is plain. One table of rules serves all keys: two exports are one payment
 if their references match a rule, unless a field is known to differ. A key that cannot compare a group takes it for equal, so it refuses whatever the owner key refuses. The lists of account forms,
 the rules for replaced references and the count in the nonce are gone, and a transfer of commit 3c61a0d is recognized always, not 255 times in 256.
 

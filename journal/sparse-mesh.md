@@ -25,7 +25,7 @@ A process start with a genesis of 640 validators takes about 120 ms of CPU time:
 ## Design
 
 Votes still go straight to the leader, because a further hop would be in every block's latency. So the leader needs all connections, and nobody else does.
-[architecture.md](../docs/architecture.md#connections) lists who dials whom.
+[peers.md](../docs/peers.md#connections) lists who dials whom.
 
 | Question | Choice | Rejected, without being built |
 | --- | --- | --- |

@@ -20,9 +20,9 @@ import (
 	"marlowe.example/marrow/verify"
 )
 
-var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors in docs/formats.md")
+var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors in docs/test-vectors.md")
 
-// buildVectorChain returns the blocks that docs/formats.md describes.
+// buildVectorChain returns the blocks that docs/test-vectors.md describes.
 func buildVectorChain() *testchain.Chain {
 	fixLimits := func(genesis *types.Genesis) { genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 48<<20, 200_000 }
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true, Edit: fixLimits}))
@@ -71,7 +71,7 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 	link, genesisHeader := chain.Blocks[1].Proof.LastLink(), chain.Genesis.Header()
 	legacy, secondary := newSampleTransaction(chain.Network), chain.BuildReceipt(2, 1)
 	legacy.Transfers, legacy.UsesLegacyFormat, secondary.Finality, secondary.Eras = legacy.Transfers[:1], true, nil, nil
-	output := fmt.Appendf(nil, "\n```json\n%s\n```\n\n### Bytes\n\n```text\n", formatJSON(chain.Genesis))
+	output := fmt.Appendf(nil, "\n```json\n%s\n```\n\n## Bytes\n\n```text\n", formatJSON(chain.Genesis))
 	for _, vector := range []struct {
 		name  string
 		value any
@@ -104,7 +104,7 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 	} {
 		output = fmt.Appendf(output, "%s = %x\n", vector.name, vector.value)
 	}
-	const section = "\n### %s\n\n```json\n%s\n```\n"
+	const section = "\n## %s\n\n```json\n%s\n```\n"
 	output = fmt.Appendf(append(output, "```\n"...), section, "Receipt of `invoice-1`", formatJSON(receipt))
 	output = fmt.Appendf(output, section, "Receipt of the secondary ID `order-7`, without its finality proof", formatJSON(secondary))
 	output = fmt.Appendf(output, section, "The receipt of `invoice-1` with `steps` and `history_path`", formatJSON(steps.receipt))
@@ -112,7 +112,7 @@ func renderVectors(chain *testchain.Chain, receipt *types.Receipt, steps stepVec
 }
 
 func TestDocumentedVectorsAreCurrent(t *testing.T) {
-	const path, heading = "../docs/formats.md", "### Genesis file\n"
+	const path, heading = "../docs/test-vectors.md", "## Genesis file\n"
 	chain := buildVectorChain()
 	receipt := chain.BuildReceipt(2, 0)
 	set := testnet.Must(receipt.Eras[0].Verify(chain.Scheme, chain.GenesisHash, chain.Genesis.ValidatorSet()))

@@ -1,4 +1,4 @@
-// Package details encrypts and decrypts types.Transfer.Details, as docs/formats.md specifies.
+// Package details encrypts and decrypts types.Transfer.Details, as docs/formats-details.md specifies.
 package details
 
 import (

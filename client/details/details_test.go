@@ -89,7 +89,7 @@ func TestLargestDetailsAreValid(t *testing.T) {
 }
 
 func TestDocumentedVector(t *testing.T) {
-	document := testnet.Must(os.ReadFile("../../docs/formats.md"))
+	document := testnet.Must(os.ReadFile("../../docs/formats-details.md"))
 	readVector := func(name string) types.Ciphertext {
 		match := regexp.MustCompile(`(?m)^` + name + ` = ([0-9a-f]+)$`).FindSubmatch(document)
 		return types.Ciphertext(testnet.Must(hex.DecodeString(string(match[1]))))

@@ -1,4 +1,4 @@
-// Offline tests against the vectors that docs/formats.md and docs/slashing.md publish.
+// Offline tests against the vectors that docs/test-vectors.md and docs/slashing.md publish.
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
@@ -12,9 +12,9 @@ import { assertTamperingFails } from './tamper.js';
 const readRepositoryFile = (path) => readFileSync(new URL(`../../../${path}`, import.meta.url), 'utf8');
 const readTestDocument = (name) => parseDocument(readRepositoryFile(`verify/testdata/${name}.json`));
 
-const formats = readRepositoryFile('docs/formats.md');
-const [genesis, receipt, secondaryReceipt] = [...formats.matchAll(/```json\n(.*?)```/gs)].map((match) => parseDocument(match[1]));
-const vectors = Object.fromEntries([...formats.matchAll(/^(\w+) = ([0-9a-f]+)$/gm)].map((match) => match.slice(1)));
+const vectorPage = readRepositoryFile('docs/test-vectors.md');
+const [genesis, receipt, secondaryReceipt] = [...vectorPage.matchAll(/```json\n(.*?)```/gs)].map((match) => parseDocument(match[1]));
+const vectors = Object.fromEntries([...vectorPage.matchAll(/^(\w+) = ([0-9a-f]+)$/gm)].map((match) => match.slice(1)));
 const network = createNetwork(genesis);
 const signer = { member: 'member-0', secretKey: vectors.member_0_seed };
 const expiry = Date.parse('2026-01-01T00:05:00Z');

@@ -1,5 +1,5 @@
 // Package identity derives the IDs by which the ledger recognizes a repeated payment. It performs no I/O.
-// The ledger stores its results, so no derivation may ever change. docs/formats.md specifies them.
+// The ledger stores its results, so no derivation may ever change. docs/formats-details.md specifies them.
 package identity
 
 import (

@@ -7,7 +7,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// The expected digests were computed from docs/formats.md by another program. A change would pay files again.
+// The expected digests were computed from docs/formats-details.md by another program. A change would pay files again.
 func TestIdentitiesNeverChange(t *testing.T) {
 	const uetr = "00000000-0000-4000-8000-000000000001"
 	for name, test := range map[string]struct {

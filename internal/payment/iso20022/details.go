@@ -29,7 +29,7 @@ const (
 // Details map the path of an element in a credit transfer to its text.
 type Details map[string]string
 
-// detailPaths is indexed by the field codes in docs/formats.md. The ledger stores them, so they never change.
+// detailPaths is indexed by the field codes in docs/formats-details.md. The ledger stores them, so they never change.
 var detailPaths = buildDetailPaths()
 
 func buildDetailPaths() []string {

@@ -1,6 +1,6 @@
 // Package blocksync serves finalized history to peers and fetches it from them:
 // by replay, by state snapshot, and by backfill. It also schedules the store's
-// background work. docs/storage.md describes it.
+// background work. docs/sync.md describes it.
 package blocksync
 
 import (

@@ -73,10 +73,10 @@ type proposal struct {
 
 const roleOwner, rolePayment = 1, 2
 
-// The first bytes of leaves, from docs/formats.md.
+// The first bytes of leaves, from docs/formats-blocks.md.
 const leafTransfer, leafOperation, leafSecondaryID = 129, 131, 132
 
-// The outcome codes of docs/formats.md that are not rejections.
+// The outcome codes of docs/formats-blocks.md that are not rejections.
 const codeSettled, codeDuplicate, codeSecondaryUnused, codeSecondaryUsed = 0, 1, 24, 25
 
 // modelMutex guards the replayed state and the deferred checks.

@@ -14,7 +14,7 @@ import (
 
 // The replay of holds, queued payments, resolutions and messages. The load stays below every per-block bound.
 
-// The outcome codes and the leaf type of open payments, from docs/formats.md.
+// The outcome codes and the leaf type of open payments, from docs/formats-blocks.md.
 const (
 	codeReserved, codeQueued, codeRejectedByPayee, codeCanceled, codeTimedOut = 32, 33, 34, 35, 36
 	codeSecondaryReserved, codeSecondaryQueued                                = 39, 40

@@ -21,12 +21,11 @@ import (
 )
 
 func TestDocumentedVectorsVerify(t *testing.T) {
-	page, err := os.ReadFile("../../../../docs/formats.md")
+	page, err := os.ReadFile("../../../../docs/test-vectors.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, vectors, _ := strings.Cut(string(page), "## Test vectors")
-	documents := regexp.MustCompile("(?s)```json(.*?)```").FindAllStringSubmatch(vectors, 2)
+	documents := regexp.MustCompile("(?s)```json(.*?)```").FindAllStringSubmatch(string(page), 2)
 	var genesis types.Genesis
 	var receipt types.Receipt
 	if err := errors.Join(json.Unmarshal([]byte(documents[0][1]), &genesis), json.Unmarshal([]byte(documents[1][1]), &receipt)); err != nil {
@@ -44,7 +43,7 @@ func TestDocumentedVectorsVerify(t *testing.T) {
 	overdraft := &record.Transfer{ID: "invoice-2", From: testnet.NewAccount(0, 1), To: testnet.NewAccount(1, 0), Amount: math.MaxUint64}
 	rejected := hashLeaf(overdraft, receipt.Key, codeInsufficientFunds)
 	refund := hashLeaf(&record.Transfer{ID: "refund-1", From: types.Account{Member: "member-1"}, To: receipt.From, Amount: 1}, genesis.Members[1].OwnerKey, codeSettled)
-	if !strings.Contains(vectors, fmt.Sprintf("invoice_1_leaf = %x", leaf[:])) || computeRoot([]types.Hash{leaf, secondary, rejected, refund}) != receipt.Finality.Header.OutcomeRoot {
+	if !strings.Contains(string(page), fmt.Sprintf("invoice_1_leaf = %x", leaf[:])) || computeRoot([]types.Hash{leaf, secondary, rejected, refund}) != receipt.Finality.Header.OutcomeRoot {
 		t.Error("the leaf or the outcome root differs from the documented one")
 	}
 }
