@@ -1,88 +1,92 @@
-# Holds and queues: a design
+# Holds and queues
 
-**Only the gridlock solver is built** (`internal/ledger/gridlock`), and nothing calls it yet. The costs below are estimates from [the paged state](hundred-million-accounts.md), unless they say otherwise.
+[ledger.md](../docs/ledger.md#holds) has the rules. This entry has the reasons, and the measurements of `internal/ledger`. They exclude signatures, on a Xeon
+whose plain transfer takes about 0.6 µs on four cores and 1.7 µs on one.
 
 ## Problem
 
-A transfer settles before the payee's bank can refuse it, and a payment without funds is rejected although funds arrive a second later.
-A **hold** reserves the amount until the payee accepts or rejects it, or its time ends. A **queued** payment waits for funds. Both are **open payments**: they have a first outcome in one
-block and a final one in a later block. A million may be open, and a plain transfer must cost what it costs today.
+A transfer settled before the payee's bank could refuse it, and a payment without funds was rejected although funds arrived a second later.
+Holds and queued payments both have a first outcome in one block and a final one later. A million may be open, and a plain transfer must then cost at most 10% more.
 
 ## Items
 
-| Kind | Fields after those of a transfer | First outcome |
-| --- | --- | --- |
-| 5, hold | `duration_ms u32` | `reserved`, or any rejection of a transfer |
-| 6, queued transfer | `duration_ms u32, priority u8` | `settled` or `queued`, or any rejection but `insufficient_funds` |
-| 7, resolution | None of a transfer: `id text8, payer text8, payment_id text8, action u8, reason [4]` | `settled`, `unknown_payment` or `not_authorized` |
-| 8, final outcome | Only in the outcome tree; no transaction has it | `settled`, `rejected`, `canceled` or `timed_out` |
+The first design had one resolution kind with its own layout. Instead **every new kind has the layout of a transfer**, followed by up to 9 bytes of terms. An accept is a transfer
+of nothing whose memo is the payment's ID. That wastes 16 bytes, but the parser, compression, packed batches, receipts and the client's `Pay` keep one code path, and recalls came free.
 
-A resolution accepts or rejects a hold of which the signer is the payee, or cancels its own queued payment. It has an ID of its own, so the window, keepers and history keep one digest per item.
-The client derives that ID from the payment's and from the action. A second resolution finds no open payment, so nothing resolves twice.
-An all-or-nothing transaction has neither kind 5 nor 6, because its later outcomes would be independent. Secondary IDs are used at `reserved` or `queued`. They are **not** released by a later
-rejection, because no rule can remove an ID from history. A payer that wants to retry after a timeout needs a new UETR.
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| An absolute deadline | A duration | An instant payment's time counts from its acceptance at the payer's bank. With a duration, a transaction that waits a minute in a mempool starts its 7 s late. |
+| Terms are in the leaf, but not in the item's identity | Terms in the identity | `transfer --hold 7s`, run twice with one ID, has two deadlines. That must be a repeat, not `id_conflict`. |
+| A return's reason is in its memo | A kind for returns | Entries, statements and proofs carry a memo already, and the derived ID ignores the reason. |
+| Derived IDs have an attempt number | One ID per action | An accept that overtakes its hold gets `unknown_payment`, and would have used up the only ID. |
+| Secondary IDs of open payments have their own codes | Reusing `secondary_id_used` | Its receipt says `settled`, so a hold would have passed as a payment. |
+| The maximum duration is checked against the expiry | An outcome | The signer gets an error and keeps its ID. |
 
 ## State
 
-A second paged store has its own 16 stripes and 16 delta sections in the manifest. The first one has no free indexes: balances can reach 2.4 billion, and counts take the last billion.
-`balanceTable`, the overlay's deltas, section parts, packed pages, the snapshot's undo list and increments work on any two arrays of 64-bit values, so they are reused as they are.
-What is tied to one store is `state.stripes` and `state.deltas`, which become a struct with two instances, and the length by which `stateproof` recognizes a manifest of version 1.
+The design had a second paged store, because the first seemed to have no free indexes. It has 0.8 billion between the last balance and the first entry count, which suffices for
+4 million records and for the reserved amounts of every account under the default `max_opened_accounts`. So there are **two more arrays in the one store**. The manifest, the overlay and increments
+are unchanged, and a state without open payments has the same root, snapshot and proofs as before.
 
-| Array | Content |
-| --- | --- |
-| Records | 16 values per slot: the ID's digest (2), the hash of the first leaf (4), height and index of that leaf, both balance indexes, amount, deadline, kind and priority, the paying key's fingerprint, and spare ones. A free slot is zero. |
-| Reserved amounts | One value per account |
-
-- The first store has the **available** balance. So a plain transfer reads nothing new, and a zero page costs neither memory nor hashing. The balance is the sum of both, and its proof has excerpts of both stores.
-- A new record takes the lowest free slot, which follows from the content. A million records take 128 MB. Opening and closing one are 24 deltas, or about 0.5 µs.
-- Three indexes are derived, and rebuilt by a restore: by digest, by deadline, and by payer in the order of priority and arrival. They are copy-on-write B-trees, so that each candidate block has its own in constant time.
-- Each block asserts that the deltas of available balances, reserved amounts and deposits sum to zero, and that those of the reserved amounts equal the opened minus the closed holds.
-
-| Rejected | Why |
-| --- | --- |
-| Records in the registry | It is copied on each edit, and is in every proof of a balance. |
-| The whole transfer in the record | An ID and a memo take up to 700 bytes. The leaf's hash commits to both. |
-| The total in the first store | Each debit would read the reserved amount: one more cache miss, 50 to 130 ns here. |
-| One section per block of opening, like IDs | Closing would rewrite old sections, or need a bitmap per section, and one long hold would keep its whole block. |
+- The balance array has the available part, so a plain transfer reads nothing new. The total there would cost each debit one more cache miss.
+- A record has 12 values. The ID and the memo, up to 700 bytes, stay in the item, to which the record's leaf commits. The registry was no option: it is copied on each edit, and is in every proof.
+- The 12 deltas of a record are consecutive, with one entry in the overlay's hash table.
+- The indexes are copy-on-write B-trees (`tidwall/btree`) of entries without pointers, so the collector skips them. A restore rebuilds them, so **no outcome may depend on them beyond what the records
+  determine**. The design kept a list of credited accounts and a gridlock cursor in the state. Neither is needed: the list may be any superset of the accounts that can pay, because a candidate that cannot
+  uses no turn and no part of the bound, and the turns follow from the height. The property tests restore at random heights to check that.
 
 ## A block's work
 
-The order is penalties, timeouts, transactions, releases, gridlock, proposals, payouts and rewards. No queued payment settles between two transactions, so no member can delay another's plain transfers.
-A plain transfer ignores its account's queue. A queued one waits behind those of its account with at least its priority.
+An accept first credited the payee at once. Its entry follows those of all items, so a payee that spent the amount in the same block had a negative balance in its statement. The credit now waits for the end of the items.
 
-| Step | Bound per block | What remains |
+Gridlock resolution runs in every block. Skipping it while nothing changes would need a flag in the state, because a restored node must decide the same. The design's bound of 65,536 payments assumed 0.1 µs each,
+which is the solver alone. Finding and reading them takes 1 µs on cold caches, so the bound is 8,192. Project Ubin's 5,000 payments fit, and give the published result also in blocks of 700.
+
+The design had no limit on the new items per block. A block of a million holds would take 5 s, and a million later outcomes are 100 MB of results. Over the limit a transaction is skipped, like an operation.
+Ending the batch instead would have delayed other members' plain transfers. In the simulator, a burst of three times the limit drains in three blocks, and a transfer behind it settles in the first.
+Two members at their limit fill a block, and can delay the others' holds and accepts.
+
+### Deadlines during a halt
+
+The design said that a payment's time can end without a block. That is true of block time only. A block with an accept can be justified before the deadline, and become final long after it on every clock.
+The simulator shows this (`TestOnlyAFinalBlockDecidesAHoldWhoseDeadlinePassesInAHalt`). So a client may never conclude a timeout from its clock, and needs the receipt.
+
+The other claim holds: nothing settles in a block after its deadline, even while the bound on timeouts leaves it open. That takes three checks, in the accept, the release and the gridlock step, each with a mutant.
+
+## Measurements
+
+`BenchmarkTransfersBesideOpenPayments` executes the same blocks of 200,000 transfers among 10 million accounts on two ledgers in turn, one with 500,000 holds and 500,000 queued payments.
+The table has the ratio of their times, for skewed and uniform traffic. The first three rows are single runs on four cores, whose noise is about 0.03.
+
+| Finding the credited queues | Payments among 640 accounts | 64,000 | 10 million |
+| --- | --- | --- | --- |
+| A scan of the block's deltas through a bitmap, then the B-tree and the record | 1.02, 1.05 | 1.15, 1.11 | 1.20, 1.27 |
+| An array of each queue's first amount, prefetched; gridlock reads its queues in one scan | 1.09, 1.09 | 1.09, 1.10 | 1.09, 1.14 |
+| The same array, read while a batch is prepared, so no scan of the deltas | 1.07, 1.04 | 1.09, 1.03 | 1.07, 1.07 |
+RATIOROWS
+
+The wrong guess was that a scan of the deltas is free. They are 10 MB, and no longer in the cache at the end of a block. What remains is mostly the gridlock step, a fixed 3 to 8 ms per block.
+So the ratio is higher for smaller blocks, and the added time is not.
+
+ABTEXT
+
+| Other benchmarks, single runs on four cores | Without other open payments | Beside a million |
 | --- | --- | --- |
-| Timeouts, by deadline | 65,536 | A payment after its deadline can no longer settle, whether or not it is closed. After a long halt, a million close in 16 blocks. |
-| Releases: the heads of the queues whose accounts the block has credited | 65,536 | A list of such accounts in the state |
-| Gridlock | 65,536 payments, and only if a queue or the balance of an account with a queue has changed | The next block starts at the next member. |
+| A block with 20,000 holds and 20,000 accepts | 189 ms | 341 ms |
+| A block at the bounds: 32,768 timeouts in `Begin`, and 16,384 releases in `Finish` | 132 and 65 ms | 236 and 132 ms |
+| Restoring a snapshot of 10 million accounts | 75 ms, 41 MB | 956 ms, 137 MB |
+| Live memory of that state | 128 MB | 474 MB |
 
-The credited accounts are found from the smaller of the block's deltas and the accounts with queues, so that step is free without queues.
-Each bound is divided equally among the members that need it. A member has at most 65,536 open payments, and the network 4 million; beyond that the outcome is `limit_exceeded`.
+A two-phase payment costs 9 µs, not the design's 0.5 µs, which counted only its deltas. About 40% of that is in the four B-trees. At 10,000 per second it is a tenth of one core, so it was left.
 
-The solver takes the start of each queue. Any such prefixes give a valid result, so the bound costs only liquidity. It removes the last payment of an account in deficit until there is none.
-That ends at the one largest feasible choice, whatever the order, so every node gets the same. Sums need 128 bits, since queued amounts are not backed by the supply.
-It agrees with an exhaustive search on 1,000 random cases, and gives Project Ubin's published result. It took 102 ns per payment on a crowded core, or 7 ms at the bound.
+## A successor network
 
-Payments that settle together have no order in which every balance stays positive. So their entries form one **group**, and an account's statement lists a group's credits first. Checkers apply a group at once.
+The design returned the reserved amounts and kept every ID used. That loses a hold that is open in the exported block and accepted in a discarded one: the payee has a receipt, and the repayment's ID is refused.
+The export now treats an open payment as a transfer in the block of its later outcome, so all rules for conflicts apply unchanged, and it leaves such an ID out of the inherited ones.
 
-## Receipts for later outcomes
+A gridlock group is repaid one transfer at a time, which can need funds that the group did not. Repaying it as queued payments would need none, but one that timed out would have used up its ID for good.
 
-`Results` gets a list of final outcomes, each with the digest, both accounts, the amount, the outcome, the reason, and the position and hash of the first leaf. So a block alone still determines its entries and its outcome tree.
-Their leaves follow those of the items, and count in `outcome_count`.
+## Tests
 
-A final receipt has the original item's fields and the path of the later leaf. The verifier recomputes the first leaf, with the outcome `reserved` or `queued`, and from its hash the later one.
-One finality proof is enough, because only a record can cause such a leaf. History indexes it under a second digest that is derived from the ID's, and a lookup reads that one only after it has found `reserved` or `queued`.
-A node needs the first block for the fields, so a duration must be below the minimum retention of a day.
-
-A hold has no entry until it settles, so statements, entry counts and their proofs keep their meaning. The payee's stream gets an event of its own kind for it.
-
-## Other rules
-
-| Case | Rule |
-| --- | --- |
-| Key limits | The amount counts when the payment opens. It is returned if the payment fails within the same 25 hours and the key still has a limit. |
-| Suspension | A suspended payer's queue is not released, and times out. Its holds can still be accepted, since that money was promised. |
-| A successor network | The export returns reserved amounts, and lists the open payments as `timed_out`. Their IDs stay used. |
-| Pruning | Nothing changes: the state has all that execution needs. |
-
-Every reader of items changes with the new kinds: the parser, compression, packed batches, the mempool, history, ingress, receipts and the lab's checker. A ledger that accepted them earlier would stop those components, so they must land together.
+A reference with one list of payments, searched for every question, predicts each outcome and later outcome in order, also with bounds of 2. The solver agrees with an exhaustive search.
+632 seeds of the simulator's random faults, with holds and queues, had no violation.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"marlowe.example/marrow/types"
 )
@@ -63,16 +64,18 @@ func (l RecordLayout) findRange(record []byte, rangeShift uint) uint32 {
 func SortDeltas(deltas []byte) []byte {
 	rangeShift := DeltaRecords.computeRangeShift(deltas)
 	var offsets [ArrayCount<<rangeBits + 1]int
-	for start := 0; start < len(deltas); start += DeltaBytes {
-		offsets[int(DeltaRecords.findRange(deltas[start:], rangeShift))+1] += DeltaBytes
+	numbers := make([]uint16, len(deltas)/DeltaBytes)
+	for position := range numbers {
+		numbers[position] = uint16(DeltaRecords.findRange(deltas[position*DeltaBytes:], rangeShift))
+		offsets[numbers[position]+1] += DeltaBytes
 	}
 	for number := 1; number < len(offsets); number++ {
 		offsets[number] += offsets[number-1]
 	}
 	sorted := make([]byte, len(deltas))
-	for start := 0; start < len(deltas); start += DeltaBytes {
-		offset := &offsets[DeltaRecords.findRange(deltas[start:], rangeShift)]
-		*(*[DeltaBytes]byte)(sorted[*offset:]) = [DeltaBytes]byte(deltas[start:])
+	for position, number := range numbers {
+		offset := &offsets[number]
+		*(*[DeltaBytes]byte)(sorted[*offset:]) = [DeltaBytes]byte(deltas[position*DeltaBytes:])
 		*offset += DeltaBytes
 	}
 	return sorted
@@ -85,10 +88,10 @@ type Directory []byte
 func (l RecordLayout) BuildDirectory(records []byte) (directory Directory) {
 	rangeShift := l.computeRangeShift(records)
 	for len(records) >= l.sizeBytes {
-		number, end := l.findRange(records, rangeShift), l.sizeBytes
-		for end+l.sizeBytes <= len(records) && l.findRange(records[end:], rangeShift) == number {
-			end += l.sizeBytes
-		}
+		number := l.findRange(records, rangeShift)
+		end := l.sizeBytes * sort.Search(len(records)/l.sizeBytes, func(position int) bool {
+			return position > 0 && l.findRange(records[position*l.sizeBytes:], rangeShift) != number
+		})
 		array, offset := l.locateRecord(records)
 		hash := sha256.Sum256(records[:end])
 		directory = binary.BigEndian.AppendUint32(directory, FirstPages[array]+offset>>rangeShift<<rangeShift)
