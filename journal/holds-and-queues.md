@@ -46,6 +46,9 @@ The design had no limit on the new items per block. A block of a million holds w
 Ending the batch instead would have delayed other members' plain transfers. In the simulator, a burst of three times the limit drains in three blocks, and a transfer behind it settles in the first.
 Two members at their limit fill a block, and can delay the others' holds and accepts.
 
+Queued amounts are not backed by funds, and the solver's 128-bit sums hid what follows from that. Two payments of nearly 2^64 between a member's own accounts settled as a group, which overflowed its
+statement and failed every later audit. The record check found it. A prefix now ends at an amount of which 8,192 and the supply would not fit in 64 bits.
+
 ### Deadlines during a halt
 
 The design said that a payment's time can end without a block. That is true of block time only. A block with an accept can be justified before the deadline, and become final long after it on every clock.
@@ -63,12 +66,23 @@ The table has the ratio of their times, for skewed and uniform traffic. The firs
 | A scan of the block's deltas through a bitmap, then the B-tree and the record | 1.02, 1.05 | 1.15, 1.11 | 1.20, 1.27 |
 | An array of each queue's first amount, prefetched; gridlock reads its queues in one scan | 1.09, 1.09 | 1.09, 1.10 | 1.09, 1.14 |
 | The same array, read while a batch is prepared, so no scan of the deltas | 1.07, 1.04 | 1.09, 1.03 | 1.07, 1.07 |
-RATIOROWS
+| The same on one core, lowest and highest of three runs | 1.02 to 1.09, 1.02 to 1.09 | 1.03 to 1.13, 1.01 to 1.05 | 1.05 to 1.16, 1.05 to 1.09 |
+| The same with the collector outside the timing, as the benchmark is now | 1.04 to 1.07, 0.98 to 1.06 | 1.03 to 1.09, 1.03 to 1.06 | 1.07 to 1.13, 1.09 to 1.10 |
 
-The wrong guess was that a scan of the deltas is free. They are 10 MB, and no longer in the cache at the end of a block. What remains is mostly the gridlock step, a fixed 3 to 8 ms per block.
-So the ratio is higher for smaller blocks, and the added time is not.
+So the goal holds up to 64,000 paying accounts. With about 490,000 queues and skewed traffic, two of three runs miss it. A profile of that case gives the new code 5%.
 
-ABTEXT
+The wrong guess was that a scan of the deltas is free. They are 10 MB, and no longer in the cache at the end of a block. What remains is one cache miss per payee, and the gridlock step.
+That is a fixed 3 to 8 ms per block, so the ratio is higher for smaller blocks. A collection of the heap takes 129 ms with a million open payments, and 3 ms without.
+
+Without open payments, `BenchmarkExecute` compares with commit 08817e49, in ns per transfer on one core. The last two rows ran both at once, and swapped their cores in each of four rounds.
+
+| Version | Skewed: before, now | Uniform: before, now |
+| --- | --- | --- |
+| A table for a page's array, and growth in `editPage`, which then was not inlined | 1,565 to 1,681, 1,581 to 1,738 | 1,740 to 1,927, 1,853 to 1,920 |
+| Comparisons with constants, and growth outside it | 1,565 to 1,625, 1,582 to 1,655 | 1,695 to 1,788, 1,737 to 1,842 |
+| Sorting classifies each delta once, and a directory is built by binary search | 1,482 to 1,619, 1,527 to 1,638 | 1,803 to 1,874, 1,751 to 1,895 |
+
+The means of the last row differ by +1.6% and -1.7%.
 
 | Other benchmarks, single runs on four cores | Without other open payments | Beside a million |
 | --- | --- | --- |
@@ -77,7 +91,7 @@ ABTEXT
 | Restoring a snapshot of 10 million accounts | 75 ms, 41 MB | 956 ms, 137 MB |
 | Live memory of that state | 128 MB | 474 MB |
 
-A two-phase payment costs 9 µs, not the design's 0.5 µs, which counted only its deltas. About 40% of that is in the four B-trees. At 10,000 per second it is a tenth of one core, so it was left.
+On one core these times are up to twice as long, and the restore takes 2.2 s. A two-phase payment costs 9 µs, not the design's 0.5 µs, which counted only its deltas. About 40% of that is in the four B-trees. At 10,000 per second it is a tenth of one core, so it was left.
 
 ## A successor network
 

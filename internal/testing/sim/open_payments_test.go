@@ -57,7 +57,7 @@ func TestBurstAboveTheLimitOfABlockDrainsAndDelaysNoTransfer(t *testing.T) {
 	s.Hosts[1].addTransaction(plain)
 	for _, expectedCount := range []int{itemCount - types.MaxTransfersPerTransaction + 1, itemCount + 1} {
 		s.WaitForBlocks(1, s.Hosts...)
-		if count := s.Counters["entry_transfer"]; int(count) != expectedCount || s.history.outcomeHeights[plain.id] == 0 {
+		if count := s.Counters["entry_transfer"]; count != expectedCount || s.history.outcomeHeights[plain.id] == 0 {
 			t.Fatalf("%d payments have settled at height %d, expected %d with the plain transfer", count, s.Height(), expectedCount)
 		}
 	}
