@@ -5,6 +5,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 ## Design decisions and measurements
 
 - [How far back programs are supported](old-programs.md)
+- [What an ISO 20022 payment takes on the disk](payment-sizes.md)
 - [One node under many clients](api-load.md)
 - [The cost of one request](api-request-cost.md)
 - [An archive that completes itself](archive-repair.md)
