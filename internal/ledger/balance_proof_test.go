@@ -141,7 +141,9 @@ func TestBalanceProofRefusesAnOmittedPage(t *testing.T) {
 		// A stripe lists no page whose balances are all zero.
 		clear(proof.Pages)
 		if clear(proof.Stripes[:]); version.Rules().HasSectionParts {
-			proof.Stripes[0] = stateproof.Directory(nil).BuildExcerpt(nil, nil)
+			for stripe := range proof.Stripes {
+				proof.Stripes[stripe] = stateproof.Directory(nil).BuildExcerpt(nil, nil)
+			}
 		}
 		_, err := proof.Verify(chain.Tip.Header.ParentStateRoot, selector)
 		assertEqual(t, "acceptance", err == nil, false)
