@@ -140,3 +140,18 @@ func editJSON[T any](response *http.Response, edit func(*T)) {
 		response.Body = io.NopCloser(bytes.NewReader(testnet.Must(json.Marshal(document))))
 	}
 }
+
+func TestReaderBeyondTheLimitIsRefusedAndBlocksNoPayment(t *testing.T) {
+	hub := startNetwork(t).startGateway(0)
+	responses := make(chan testResponse)
+	for range maxInboxReaders + 1 {
+		go func() { responses <- hub.getPath("/v1/inbox?wait=60s") }()
+	}
+	if refusal := (<-responses).requireAnswer(http.StatusTooManyRequests, "inbox readers"); refusal.header.Get("Retry-After") == "" {
+		t.Error("the refusal has no Retry-After")
+	}
+	hub.postPayment(`{"id": "a", "to": "member0/0", "amount": "1"}`).requireStatus(types.StatusSettled)
+	for range maxInboxReaders {
+		(<-responses).requireAnswer(http.StatusOK, `"id":"a"`)
+	}
+}
