@@ -116,6 +116,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [What a workbook shows as canceled](workbook-markup.md)
 - [The first record checks of version 5](record-check-of-version-5.md)
 - [The second record check of version 5](second-record-check-of-version-5.md)
+- [The third record check of version 5](third-record-check-of-version-5.md)
 
 ## Single bugs and short notes
 

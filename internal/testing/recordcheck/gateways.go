@@ -94,7 +94,7 @@ func (h *hub) startGateways(firstNumber int) {
 		g.arguments = []string{
 			"gateway", "--listen", g.getAddress(), "--key", keyPath, "--decryption-key", decryptionPath, "--client-token-file", tokenPath,
 			"--genesis", filepath.Join(*directory, "network/genesis.json"), "--currency", "EUR", "--from", h.name + "/1",
-			"--timeout", "8s", "--instant-timeout", (10 * *slot).String(),
+			"--confirm-new-messages", "--timeout", "8s", "--instant-timeout", (10 * *slot).String(),
 		}
 		for position, node := range rand.Perm(firstColdHost)[:nodesPerGateway] {
 			address := fmt.Sprintf("127.0.0.1:%d", *basePort+84+g.number*nodesPerGateway+position)

@@ -174,7 +174,7 @@ func isUETR(id string) bool { return !strings.HasPrefix(id, "id-") }
 func formatCreditTransfer(id string, to types.Account, amount uint64, isInstant bool) string {
 	references, instant, acceptance := "<EndToEndId>"+id+"</EndToEndId>", "", ""
 	if isUETR(id) {
-		references = "<EndToEndId>NOTPROVIDED</EndToEndId><UETR>" + id + "</UETR>"
+		references = "<EndToEndId>" + pickRandom([]string{"NOTPROVIDED", fmt.Sprint("e-", amount)}) + "</EndToEndId><UETR>" + id + "</UETR>"
 	}
 	if isInstant {
 		instant = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
@@ -193,6 +193,9 @@ func (h *hub) sendPayment(payee *hub) {
 	id, amount, to := generateID(), 20_000+amountCounter.Add(1), types.Account{Member: payee.name, Number: rand.Uint32N(3)}
 	path := "/v1/payments" + pickRandom([]string{"", "", "?wait=final"})
 	if drawPercent(35) {
+		if isVersion5() && drawPercent(5) {
+			to.Number = 1 << 20 // No member has this account.
+		}
 		h.sendUntilDecided(path, formatCreditTransfer(id, to, amount, isVersion5() && drawPercent(75)), func(e *exchange) { checkStatusReport(e, amount) })
 		reference := fmt.Sprintf("<%s>%s</%[1]s>", map[bool]string{true: "OrgnlUETR", false: "OrgnlEndToEndId"}[isUETR(id)], id)
 		request := formatDocument("pacs.028.001.03", "FIToFIPmtStsReq", formatHeader("")+"<TxInf>"+reference+"</TxInf>")
@@ -215,6 +218,14 @@ func (h *hub) sendPayment(payee *hub) {
 	check := func(e *exchange) { checkGatewayAnswer(e, h.name, id, amount) }
 	h.sendUntilDecided(path, string(must(json.Marshal(request))), check)
 	switch path = "/v1/payments/" + h.name + "/" + id; {
+	case isStopping.Load():
+	case drawPercent(10):
+		request["details"] = map[string]string{"Cdtr/Nm": formatCustomer(0)}
+		h.sendUntilDecided("/v1/payments", string(must(json.Marshal(request))), func(e *exchange) {
+			if addCount("checked reused ID", 1); e.code != "id_conflict" {
+				reportViolation("reused ID", e, "a payment to another customer gets %s", e.Answer)
+			}
+		})
 	case term == "queue" && drawPercent(50):
 		h.sendUntilDecided(path+"/cancel", "{}", func(e *exchange) { checkResolution(e, h.name, id, "canceled") })
 	case drawPercent(20) && isVersion5():
@@ -269,11 +280,7 @@ func checkResolution(e *exchange, payer, id string, expectedStatus types.Status)
 	if answer := decodeAnswer[gatewayAnswer](e); answer != nil && answer.Status != expectedStatus {
 		reportViolation("gateway resolution", e, "status %s, expected %s", answer.Status, expectedStatus)
 	}
-	if e.code != "not_found" {
-		checkGatewayAnswer(e, payer, id, 0)
-	} else {
-		addCount("resolutions of a payment that is not found", 1)
-	}
+	checkGatewayAnswer(e, payer, id, 0)
 }
 
 // checkActionAnswer checks the answer to a return or a message of signer, which names its own ID.
@@ -291,6 +298,16 @@ func findISOStatus(e *exchange) string {
 	return matches[len(matches)-1][1]
 }
 
+// predatesUpgrade reports whether e is the refusal of a message that the previous release may have paid.
+func predatesUpgrade(e *exchange) bool {
+	_, rest, _ := strings.Cut(e.Request, "<CreDtTm>")
+	text, _, _ := strings.Cut(rest, "<")
+	createdAt, err := time.Parse(time.RFC3339, text)
+	activationHeight := version5Height.Load()
+	return err == nil && *previousRelease != "" && e.Status == 409 && strings.Contains(e.Answer, "earlier_release") &&
+		(activationHeight == 0 || !createdAt.After(blocks[activationHeight].time))
+}
+
 // checkStatusReport checks a pacs.002 about the hub's payment of amount.
 func checkStatusReport(e *exchange, amount uint64) {
 	status := findISOStatus(e)
@@ -302,7 +319,7 @@ func checkStatusReport(e *exchange, amount uint64) {
 			isRight = isRight || (status == "ACSP" && first.code == codeReserved) ||
 				(hasEnded && status == "ACSC" && code == codeSettled) || (hasEnded && status == "RJCT" && code != codeSettled)
 		}
-		if !isRight || e.Status != 200 {
+		if !isRight || (e.Status != 200 && (status != "PDNG" || !predatesUpgrade(e))) {
 			reportViolation("pacs.002 "+status, e, "first outcome %+v: %s", first, e.Answer)
 		}
 	})
