@@ -1,6 +1,6 @@
 # Holds and queues
 
-[ledger.md](../docs/ledger.md#holds) has the rules. This entry has the reasons, and the measurements of `internal/ledger`. They exclude signatures, on a Xeon
+[ledger-holds.md](../docs/ledger-holds.md) has the rules. This entry has the reasons, and the measurements of `internal/ledger`. They exclude signatures, on a Xeon
 whose plain transfer takes about 0.6 µs on four cores and 1.7 µs on one.
 
 ## Problem
