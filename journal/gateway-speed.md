@@ -51,6 +51,19 @@ Reading every 20 ms, as a node does, made payments miss the seal by 10 to 30 ms 
 With Go's default, a collection came at any time and marked up to 10,000 waiting stacks, which took 19% of the CPU time with the assists. A quarter of a slot after a block, few requests wait,
 and no payment is near a seal. The heap may grow by 640 MiB until then.
 
+## Other loads
+
+Further runs of the final version, of 12 to 20 s on the Xeon cores:
+
+| Load | Result |
+| --- | --- |
+| 5,000/s | 29, 31, 32 and 35 ms added |
+| The same with SoftHSM | 42 and 34 ms. A batch needs one signature, so under 100 per second suffice. No higher rate was tried. |
+| 6,500/s | 40 ms, with 78% of both cores busy |
+| An inbox with 2,000 pacs.008/s | 115 µs per event. The last is parsed by the hub 0.74 s after its block's time. |
+| 2,000 instant payments/s, accepted through a second gateway | p99 4.1 s. 379 µs at the payer and 449 µs at the payee, which looks each payment up before and after its answer. |
+| 5,000/s under HTTP/1.1 with TLS | Failed. Over 10,000 connections were opened at once, the gateway fell behind by up to 3 s, and the load generator ran out of file descriptors. |
+
 ## What remains
 
 Of 240 µs, parsing and routing take 80, HTTP/2 and TLS about 80, the collector 12, signing and verifying 12, and the status report 11.
