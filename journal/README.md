@@ -4,6 +4,7 @@ Each entry says what the problem was, what was tried, and why one option was cho
 
 ## Design decisions and measurements
 
+- [Catching up from few or busy peers](catch-up-rate.md)
 - [How far back programs are supported](old-programs.md)
 - [What an ISO 20022 payment takes on the disk](payment-sizes.md)
 - [One node under many clients](api-load.md)

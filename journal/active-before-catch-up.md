@@ -31,8 +31,8 @@ The earlier fix made every start wait for a quorum's heights. Its test had 7 val
 | `TestRestoredQuorumFollowsOnePeerThroughLaterEras` | Height 10 of 44 | Passes | Passes |
 | `TestValidatorsThatReturnTogetherAreNotActiveBeforeTheyHaveCaughtUp`, in which no block arrives for two slots | Height 2 of 23 | Fails | Passes |
 
-With real processes, 96 validators had a degree of 10 and two hubs, on six crowded cores. 28% of the stake returned together after four eras. In three alternating runs with three seeds,
-the old build had a node that was `active` at height 13 of 31 once, and the new one never.
+With real processes, 96 validators had a degree of 10 and two hubs, on six crowded cores. 28% of the stake returned together after four eras. In five alternating runs,
+the old build twice had a node that was `active` early, at heights 13 of 31 and 6 of 27, and the new one never. The scenario with 640 validators was not run again.
 
 Random runs without restores, pairs or Byzantine keys now check the height of each process that becomes `active`.
 

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/compression"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 // missEras lets the running hosts finalize eraCount eras of blockCount blocks each.
@@ -65,4 +67,43 @@ func TestRestoredQuorumFollowsOnePeerThroughLaterEras(t *testing.T) {
 			s.requireCatchUp(s.Hosts[0].Height(), restored...)
 		})
 	}
+}
+
+// eraseHalfOnNarrowLinks erases half of the stake, whose links then need downloadTime for the blocks.
+func eraseHalfOnNarrowLinks(t *testing.T, downloadTime time.Duration) *Script {
+	const blockCount, transactionsPerBlock = 12, 4
+	s := startScript(t, Config{SnapshotIntervalBlocks: 1000, Exempt: BeyondExemptions})
+	var content []byte
+	for range blockCount {
+		for range transactionsPerBlock {
+			payment := parseRequest(s.signMemberTransfers(0, 100, true))
+			s.Hosts[0].addTransaction(payment)
+			content = append(content, payment.transaction.Bytes...)
+		}
+		s.WaitForBlocks(1, s.Hosts...)
+	}
+	s.WaitForBlocks(2, s.Hosts...)
+	dictionary, sizeBytes := compression.NewDictionary(nil), 0
+	for transaction := range slices.Chunk(content, len(content)/(blockCount*transactionsPerBlock)) {
+		sizeBytes += len(dictionary.AppendFrame(nil, transaction))
+	}
+	for _, h := range s.Hosts {
+		h.Limits.LinkBitsPerSecond = 8 * float64(sizeBytes) / downloadTime.Seconds()
+	}
+	for _, h := range s.Hosts[2:] {
+		h.Restore(Backup{})
+		h.Start()
+	}
+	return s
+}
+
+func TestErasedStakeRecoversWithinTwiceItsDownloadTime(t *testing.T) {
+	const downloadTime = 4 * Slot
+	eraseHalfOnNarrowLinks(t, downloadTime).requireFinalityWithin(2 * downloadTime)
+}
+
+func TestErasedStakeMeetsTheDeadlineOnNarrowLinks(t *testing.T) {
+	knownissue.ExpectFailure(t, "Erased validators that a quorum needs stop payments until they have caught up.", "no finality within", func(t *testing.T) {
+		eraseHalfOnNarrowLinks(t, finalityDeadline).requireFinalityWithin(finalityDeadline)
+	})
 }
