@@ -57,10 +57,12 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, acc
 	for _, count := range s.itemCounts[intervalCount&(intervalCount-1) : intervalCount] {
 		totalItemCount += count
 	}
-	isFirstAfterRestart := s.startHeight > 0 && height <= s.startHeight+s.SnapshotIntervalBlocks
+	// Increments begin with a process's first snapshot.
+	needsIncrements := s.startHeight > 0 || totalItemCount >= defaultIncrementItemCount
+	isFirstOfProcess := needsIncrements && height <= s.startHeight+s.SnapshotIntervalBlocks
 	maxItemCount := max(defaultIncrementItemCount, accountCount/accountsPerLargeStateItem)
 	requiredItemCount := min(max(accountCount/accountsPerItem, minSnapshotItemCount), maxItemCount)
-	return totalItemCount >= requiredItemCount || isFirstAfterRestart
+	return totalItemCount >= requiredItemCount || isFirstOfProcess
 }
 
 func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {

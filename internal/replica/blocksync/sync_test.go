@@ -251,8 +251,8 @@ func TestSnapshotHeightsDependOnLoad(t *testing.T) {
 		{0, 8000, 3e6, []uint64{64, 128, 192, 256, 320}},
 		{200, 24_000, 3e6, []uint64{224, 256, 288, 320}},
 		{200, 24_000, 1e7, []uint64{224, 256, 320}},
-		{0, 200_000, 1e8, []uint64{64, 128, 192, 256, 320}},
-		{0, 24_000, 1e8, []uint64{256}},
+		{0, 200_000, 1e8, []uint64{32, 64, 128, 192, 256, 320}},
+		{0, 24_000, 1e8, []uint64{32, 256}},
 		{70, 0, 1e7, []uint64{96, 256}},
 	} {
 		schedule := snapshotSchedule{Syncer: &Syncer{SnapshotIntervalBlocks: defaultSnapshotIntervalBlocks}, startHeight: test.startHeight}
