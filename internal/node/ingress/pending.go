@@ -22,6 +22,8 @@ const (
 	// A pending transfer weighs 1 for each bytesPerWeight of its transaction's share, and at least 1.
 	// An individually signed transfer with a UUID weighs 1.
 	bytesPerWeight = 128
+	// entriesPerAllocation bounds the resolved transactions that one pending ID keeps in memory.
+	entriesPerAllocation = 64
 	// baseMaxWeight bounds the pending table.
 	baseMaxWeight = 1 << 19
 	// baseMaxSharedWeight bounds one member while others use the node too. On two cores, a larger block
@@ -162,8 +164,7 @@ func (t *pendingTable) addExpired(digest types.IDDigest) {
 // which their history check did not cover.
 func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) bool {
 	undecided := submissions.listUndecided()
-	// One allocation serves all new entries.
-	entries := make([]pendingID, len(undecided))
+	var entries []pendingID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.at.Height > checkedAt.Height {
@@ -185,7 +186,11 @@ func (t *pendingTable) register(submissions group, checkedAt apitypes.AtBlock) b
 			continue
 		}
 		if item.pending == nil {
-			item.pending, entries[index].checkedHeight = &entries[index], checkedAt.Height
+			if len(entries) == 0 {
+				entries = make([]pendingID, min(len(undecided)-index, entriesPerAllocation))
+			}
+			item.pending, entries = &entries[0], entries[1:]
+			item.pending.checkedHeight = checkedAt.Height
 			t.ids.Set(item.digest, item.pending)
 			item.pending.member = item.transaction.raw.MemberName
 			item.pending.weight = max(1, len(item.transaction.raw.Bytes)/len(item.transaction.items)/bytesPerWeight)
