@@ -83,8 +83,12 @@ func (t *Throttle) RecordRefusal(refusedCost float64, sentAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.updateBalance()
-	t.admittedCost = max(t.admittedCost-refusedCost*t.computeDecay(t.updatedAt.Sub(sentAt)), 0)
 	t.refusedCost += refusedCost
+	// Requests whose refusal the receiver delays have long counted as admitted, which their full cost offsets.
+	if age := t.updatedAt.Sub(sentAt); age <= t.config.Period {
+		refusedCost *= t.computeDecay(age)
+	}
+	t.admittedCost = max(t.admittedCost-refusedCost, 0)
 }
 
 // RecordSuccess records that the receiver has completed a request.

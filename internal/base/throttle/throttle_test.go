@@ -85,3 +85,23 @@ func TestWaitersPassInOrderOrEndWithTheirContext(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayedRefusalsLowerTheRateToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const periodCount, refusalDelay = 12, 3 * period
+		limit, lastSentCount := New(testConfig), 0
+		for index := range periodCount * requestsPerPeriod {
+			if time.Sleep(period / requestsPerPeriod); !limit.TryAcquire(1) {
+				continue
+			}
+			sentAt := time.Now()
+			time.AfterFunc(refusalDelay, func() { limit.RecordRefusal(1, sentAt) })
+			if index >= (periodCount-1)*requestsPerPeriod {
+				lastSentCount++
+			}
+		}
+		if time.Sleep(refusalDelay); lastSentCount > requestsPerPeriod/10 {
+			t.Fatalf("sent %d requests in the last period, expected at most %d", lastSentCount, requestsPerPeriod/10)
+		}
+	})
+}

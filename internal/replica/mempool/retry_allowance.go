@@ -15,6 +15,8 @@ const (
 	growthStep, reductionFactor = 1.0 / 256, 3.0 / 4
 	// The target grows only by growthStep while all nodes together fill blocks to nearCapacityRatio of the largest in the overload.
 	nearCapacityRatio = 2.0 / 3
+	// One block lowers the capacity to at least capacityDecay of itself.
+	capacityDecay = 15.0 / 16
 	// A block is timely if it leaves at most maxLateRatio of a slot's transactions late.
 	maxLateRatio = 1.0 / 64
 )
@@ -79,10 +81,10 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 	case slot.endsStall || a.idleBlockCount >= minIdleBlocks:
 		*a = retryAllowance{}
 	case slot.wasFull && slot.wasCongested && a.overloadedBlockCount >= minOverloadedBlocks:
-		a.capacityBytes, a.timelyBlockCount = float64(max(slot.deliveredBytes, 1)), 0
+		// The allowance itself can have kept the last blocks small.
+		a.capacityBytes, a.timelyBlockCount = max(float64(slot.deliveredBytes), capacityDecay*a.capacityBytes, 1), 0
 		a.fullBlockBytes = slot.peakBlockBytes
-		a.targetBytes, a.limitBytes = initialLoadRatio*a.capacityBytes, a.getMinLimitBytes()
-		return
+		a.targetBytes = initialLoadRatio * a.capacityBytes
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0
 	case slot.isLate:
