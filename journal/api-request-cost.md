@@ -49,3 +49,31 @@ A client should bound its pool, or use HTTP/2.
 | The busiest member's statement | 420 | 663,000 for 46 MB |
 
 The costs roughly follow the size of the answer and its proofs, so none of these handlers was changed.
+
+## A second attempt at 80 µs
+
+It is missed too. At 8,000 requests/s on an idle EPYC without IFMA, three alternating runs gave 172, 144 and 125 µs at 08817e49, and 146, 135 and 122 µs at 019225a4, in the order of their pairs.
+Larger admission groups, an allocation less per proof and two fewer reads of the clock are within that noise.
+
+One profile on a Xeon, with 133 µs per request:
+
+| Part | µs |
+| --- | --- |
+| `x/net/http2`: the connection's loop; reading frames, with TLS; writing them; ending a handler | 26; 12; 7; 10 |
+| The scheduler, mostly for those goroutines | 11 |
+| The node's handler: access rules, limits, decoding, the wait, the proof and the answer | 42 |
+| Signatures and admission; consensus and execution | 8; 7 |
+| Garbage collection and the rest | 10 |
+
+No function of the handler has over 3 µs of its own. Its memory is cold after a wait of a second.
+
+The libraries alone, with a handler that waits for the next 2 s boundary and writes 1,700 bytes. TLS, 4,000 requests/s, two busy Xeon cores, no pacing, two runs each:
+
+| Server | µs per request |
+| --- | --- |
+| `x/net/http2` with the random scheduler, 16 connections | 117, 118 |
+| `net/http` with HTTP/2 | 135, 129 |
+| `net/http` with HTTP/1.1, about 8,000 connections | 89, 90 |
+
+Each exceeds the target before any work of the node. `fasthttp` was not measured, because a dependency of its current release was unavailable. It lacks HTTP/2, so 8,000 requests/s would need 16,000 connections.
+The target needs an HTTP/2 server without a goroutine per stream, which would be our own. `SubmitStream` and requests with several transfers avoid the cost.
