@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -77,7 +78,7 @@ func CreateHosts(nodeCount int) (namespacePaths []string, devices []io.ReadWrite
 }
 
 // createDevice creates the TUN device of the calling thread's namespace.
-func createDevice(hostIndex int) (*os.File, error) {
+func createDevice(hostIndex int) (io.ReadWriteCloser, error) {
 	request, err := unix.NewIfreq(deviceName)
 	if err != nil {
 		return nil, err
@@ -96,5 +97,19 @@ func createDevice(hostIndex int) (*os.File, error) {
 	if output, err := command.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("configure the device of host %d with iproute2: %w: %s", hostIndex, err, output)
 	}
-	return os.NewFile(uintptr(descriptor), deviceName), nil
+	file := os.NewFile(uintptr(descriptor), deviceName)
+	raw, err := file.SyscallConn()
+	return tunDevice{file, raw}, err
+}
+
+// tunDevice allows concurrent writes, which os.File serializes.
+type tunDevice struct {
+	*os.File
+	raw syscall.RawConn
+}
+
+// Write delivers one packet. A TUN device does not block a writer.
+func (d tunDevice) Write(data []byte) (sizeBytes int, err error) {
+	controlErr := d.raw.Control(func(descriptor uintptr) { sizeBytes, err = unix.Write(int(descriptor), data) })
+	return sizeBytes, errors.Join(controlErr, err)
 }

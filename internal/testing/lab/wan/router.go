@@ -5,6 +5,7 @@ package wan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,6 +27,8 @@ const (
 	// deliveryInterval is the resolution of all delays.
 	deliveryInterval = time.Millisecond
 	maxPacketBytes   = 1500
+	// One writer delivers packetsPerWriter in about half of deliveryInterval.
+	packetsPerWriter, maxWriters = 64, 8
 	// The destination address ends an IPv4 header without options.
 	destinationOffset, headerBytes = 16, 20
 	subnet                         = "10.88.0.0/16"
@@ -144,11 +147,31 @@ func (r *router) sendPacket(source, target *host, p packet) {
 func (r *router) writePackets(ctx context.Context, target *host) error {
 	for ticks := time.Tick(deliveryInterval); ctx.Err() == nil; <-ticks {
 		limits := r.getConditions().Nodes[target.index].Limits
-		for _, p := range target.takeReceived(time.Now(), limits.LinkMbitPerSecond) {
-			if _, err := target.device.Write(p.data); err != nil {
-				return fmt.Errorf("write the device of host %d: %w", target.index, err)
-			}
+		if err := target.deliverPackets(target.takeReceived(time.Now(), limits.LinkMbitPerSecond)); err != nil {
+			return fmt.Errorf("write the device of host %d: %w", target.index, err)
 		}
 	}
 	return nil
+}
+
+// deliverPackets keeps the order of each source's packets. A write runs the receiver's TCP, so a single
+// writer would serialize the receipts of all clients, which share one host.
+func (h *host) deliverPackets(packets []packet) error {
+	writerCount := min(1+len(packets)/packetsPerWriter, maxWriters)
+	writeShare := func(writerIndex int) error {
+		for _, p := range packets {
+			if int(p.data[destinationOffset-1])%writerCount != writerIndex { // The last byte of the source address.
+				continue
+			}
+			if _, err := h.device.Write(p.data); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var others errgroup.Group
+	for writerIndex := 1; writerIndex < writerCount; writerIndex++ {
+		others.Go(func() error { return writeShare(writerIndex) })
+	}
+	return cmp.Or(writeShare(0), others.Wait())
 }
