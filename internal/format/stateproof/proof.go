@@ -63,6 +63,10 @@ func (p *BalanceProof) Verify(root types.Hash, selectors ...types.AccountSelecto
 	selections := make([]Selection, len(selectors))
 	for index, selector := range selectors {
 		selections[index] = SelectValues(selector, r.layoutsByMember[selector.Member], r.indexesByMember[selector.Member])
+		if !m.version.Rules().HasOpenPayments {
+			// These values are zero, and a node of protocol version 4 omits their stripes.
+			selections[index].eventIndexes, selections[index].reservedIndexes = nil, nil
+		}
 	}
 	pages := expandPages(ListPageIndexes(selections...), p.Pages)
 	deltas, err := p.verifyPages(m, pages)
