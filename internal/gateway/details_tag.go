@@ -56,7 +56,9 @@ func (g *Gateway) recheckTagConflict(ctx context.Context, transfer types.Transfe
 		return conflict, err
 	}
 	event, err := g.readPaymentEvent(ctx, receipt)
-	if event == nil {
+	if client.GetCode(err) == client.CodeNotFound {
+		return conflict, nil // A node of protocol version 4 has no events.
+	} else if event == nil {
 		return conflict, err
 	}
 	decrypted, err := g.newDetailsReader().ReadDetails(event)
