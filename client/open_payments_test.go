@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -289,7 +290,7 @@ func TestStatementRefusesARepeatInAGroup(t *testing.T) {
 	} {
 		transport := routingTransport{"/v1/accounts/member-0/0/statement": editEvents(edit)}
 		_, _, err := readStatementIDs(t, network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport}))
-		apitest.AssertEqual(t, name+": refusal of the order", strings.Contains(fmt.Sprint(err), "repeated"), true)
+		apitest.AssertEqual(t, name+": invalid response", errors.Is(err, client.ErrInvalidResponse), true)
 	}
 }
 
