@@ -4,6 +4,9 @@ Each entry says what the problem was, what was tried, and why one option was cho
 
 ## Design decisions and measurements
 
+- [Where the time goes at full size](where-the-time-goes.md)
+- [A slow host as the leader](slow-hosts-as-leaders.md)
+- [Every pending call dialed a restarted node](redial-storm.md)
 - [Catching up from few or busy peers](catch-up-rate.md)
 - [How far back programs are supported](old-programs.md)
 - [What an ISO 20022 payment takes on the disk](payment-sizes.md)

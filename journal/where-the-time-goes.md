@@ -1,5 +1,105 @@
 # Where the time goes at full size
 
+## Method
+
+Virtual machines on three sites 80 ms apart, with 0.5% loss, 1,500-byte packets and BBR. Traffic passes through user-space tunnels on the validators' own cores. The ledger has 10 million accounts, and IDs are UUIDs.
+Eight load shards run on other machines, each with `--hot-ratio 0.2`. Phases come from the nodes' debug logs, requests from the load's records, and the machines' time from `/proc/stat`.
+**Every figure is of one run.** Machines differ in speed by 2x, and their hosts withhold 0 to 55% of the CPU time ("steal"), so two runs compare badly.
+
+This is not the whole target: that has 1,000 validators with two cores each, 100 million accounts and 30,000/s. Those 2,000 cores were not tried. One run has the rate, and the other the validators.
+
+**The limit of the wait** is 2.14 s: 99% of a slot, and two round trips between sites for the proposal, its approvals and their certificate.
+**The limit of CPU time** is 3.6 µs per transfer with IFMA: the [sum of a validator's parts](cores.md), without a network.
+
+## The table
+
+| | The rate: 160 validators with 2 cores and 250 Mbit/s, 100,000/s for ten minutes | The validators: 1,000 with a core each, 12,000/s, before any fault |
+| --- | --- | --- |
+| Commit; instructions | f0dc35d3; IFMA | bcf34836; IFMA |
+| Transfers | All 60 million settled | All settled |
+| **p99; its limit** | **6.03 s** (goal 5); 2.14 s: 2.8 times | **2.54 s** in the worst 10 s (goal 2.5); 2.14 s: 1.2 times |
+| **CPU time per transfer; its limit** | 6.5 to 6.9 µs; 3.6 µs: 1.9 times | About 15 µs; 3.6 µs: 4 times |
+| *The median block, in ms after its slot's end: half of the validators, 90%, the last* | | |
+| Has the proposal | 132, 164, 449 | 67, 84, 282 |
+| Has all its batches | 279, 597, 2,034 | 77, 140, 433 |
+| Has executed it | 327, 659, 2,455 | 82, 148, 438 |
+| Has a quorum's approvals | 561, 710, 2,869 | 265, 309, 487 |
+| Has finalized it | 706, 755, 3,345 | 300, 321, 487 |
+| The long tail, from 90% to the last | 2,590 | 166 |
+| *A request, in ms: until its slot's end + missed seals + finality + the receipt* | | |
+| Typical | 2,602 = 1,449 + 99 + 738 + 315 | 1,466 = 1,088 + 0 + 293 + 85 |
+| The slowest 1% | 15,700, of which 12,800 precede the attempt that succeeded | 2,584 = 336 + 1,772 + 333 + 143 |
+| *The machines' time, over the whole run* | | |
+| Computing in the node | 26% | 13% |
+| Sending: the node's system calls, which include its writes; the tunnel | 8%; 26%, at 90 Mbit/s each way | 5%; 4% |
+| On disk (iowait) | 0%, at 21 MB/s | 0% |
+| Withheld by the host | 10% | 5% |
+| Idle, which is waiting for the slot's end and then for the quorum | 17% | 67% |
+| Other: interrupts, and processes that were not attributed | 13% | 6% |
+| **Why the last were last** | Slower machines. They get their batches late, and some stay 10 to 19 s behind. | Machines with much steal time, and lost packets |
+
+The machines' time is not cut off at the 90% mark. Batches are verified all through a slot, so the whole run is the honest window.
+
+### With the rate, machines are busy, and the tail is one member's node
+
+A quorum does not wait for the slow machines, but their own members do: a receipt comes from the member's node. When a busy member's node was 10 to 19 s behind, its clients turned to other nodes,
+whose admission had no room for a second member's load. That is most of the slowest 1%. A typical 10 s had a p99 of about 4 s, the worst had 34 s, and 3.9% of the transfers were refused at first.
+
+The tunnel takes a quarter of each machine. A real network card would return most of that, so this run probably understates two real cores.
+
+| Change | Result |
+| --- | --- |
+| A busy node admits the load of a member that fails over | Built. **Not shown at this size**: the second cluster had 11 to 45% of steal time, and settled 68,000 to 75,000/s with the old commit as with the new ones. |
+| Batches to other sites grow with the load | Built. A block has 1,490 batches instead of 1,700, and receiving them takes 16% of the profile instead of 22%. No gain in throughput was measured. |
+| A shortcut in building a batch's tree | 40 to 37.5 µs per batch. Dropped. |
+| `GOMAXPROCS=4` on two cores | 49,000/s instead of 60,000/s. Dropped. |
+
+### With the validators, machines wait, and the tail is a missed seal
+
+The slowest 1% arrive a third of a second before their slot's end, on average, and miss its block. They cross to a disseminator and then to the leader; lost packets and slow machines on that way are the likely causes.
+Finality takes 300 ms, and 230 ms without load, where the network needs 160. About 45% of the CPU time is per batch and not per transfer: a block has 480 batches of 50 transfers.
+
+The first 116 s also had two windows with 3.5 and 3.7 s, whose [leaders had a slow host](slow-hosts-as-leaders.md).
+
+## Faults among 1,000
+
+The p99 of the worst 10 s, at 12,000/s. Faults hit the site with 30% of the stake. Runs B and C had no IFMA, and their machines were 45% busy.
+
+| Window | A: bcf34836 | B: fe1b5594 | B, without one load machine that had 50% of steal time | C: with 23f6a6aa | Goal |
+| --- | --- | --- | --- | --- | --- |
+| No fault | 2.54 | **10.9** | **2.73** | **2.67** | 2.5 |
+| The site is cut off | **3.75** | 2.66 | 2.65 | 2.61 | 3 |
+| It returns | 2.61 | 2.78 | 2.73 | 2.74 | 3 |
+| It loses power | **3.51** | **4.37** | 2.87 | **3.13** | 3 |
+| Its own clients | 3.80 | 3.31 | | 3.64 | 4 |
+| Its links lose 10% | | 2.81 | 2.61 | | 3 |
+| 150 validators equivocate | | **4.07** | 2.55 | | 3 |
+| All restart | **16.1** | **27.6** | **23.6** | **19.7** | 6 |
+
+The penalties were final within 2.04 slots. Run C also asked for 36,000 statuses per second, and had persistent digest stores. `marrow-lab check` passed on each shard of B and C, without a timeline of the faults; the longest gap with a quorum was 1.08 slots.
+
+**With half a core each and no IFMA (77384423), 1,000 validators collapsed.** They were 78% busy and had a p99 of 4.6 s without a fault. When the site was cut off, eight era changes followed each other, and transfers did not finish.
+The cause was not isolated. It did not recur with a core each.
+
+### A restart of all
+
+In B, the chain was too young for a snapshot, so every node executed it again from genesis. A busy new chain now takes its first snapshot after one interval. In C, the first block was final about 7 s after the last.
+The rest of the 19.7 s is the backlog: members whose nodes start last, [dials](redial-storm.md), and admission, which lets retries in slowly.
+
+C ended with a real power loss of all machines. Finality returned after about 10 s, and nothing final was lost. **But 2,614 transfers got no receipt before their clients gave up**, and 1,399 of those had settled.
+On an idle network, a node kept refusing retries, because their allowance shrank with its own refusals. ea875ac4 changes that allowance. It has not run at this size.
+
+## What stands in the way
+
+| Goal | Obstacle | Measurement |
+| --- | --- | --- |
+| 100,000/s within 5 s | Machines are 83% busy, so the slowest fall behind, and their members' load has to move. | 12.8 of the slowest 1%'s 15.7 s precede the successful attempt. |
+| 2.5 s among 1,000 | Transfers miss a seal that is a third of a second away, and finality and the receipt take 0.4 to 0.5 s. | The slowest 1% above |
+| 30,000/s among 1,000 | Not run. The cost per batch is the first thing to cut. | 45% of 15 µs |
+| A restart of all within 6 s | The start itself, and then the admission of the backlog | 7 s to the first block, and 19.7 s for p99 |
+
+Also not run at this size: a rolling upgrade, 500 ms slots, and three runs on one commit.
+
 ## Questions that need many machines
 
 One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/s. It cannot answer these:
