@@ -36,11 +36,12 @@ All runs below used real processes and a build that logged each second's respons
 | | A snapshot of 13 to 14 MiB from those | 8.8 s | 7.7 s |
 | Also causes 2 and 3, and two blocks in flight | `long/erased-stake.toml` | 23.5 s | 19.0 and 26.8 s |
 | Also cause 6, and a queue of 80 ms instead of 20 while no quorum votes | The same | | 17.0 and 16.2 s |
-| Also cause 5 | A node with one core and two sources, paused for 8 s at 140,000/s; exclusive cores, alternately | 18.6 and 13.5 s | 6.3 and 6.2 s |
+| Also cause 5 | A node with one core and two sources, paused for 8 s at 140,000/s; exclusive cores, alternately | 18.6 and 13.5 s | 6.3, 6.2 and 6.3 s |
 
 The pause was not run without cause 5, so its gain alone is unknown. The clients' p99 after that pause was 2.67 and 2.83 s before, and 2.65 and 2.58 s after.
 
-Later runs had 5 to 12 runnable threads per core, and decide no timing. `long/erased-stake.toml` stalled for 21.2 s, and left 0.5% of its transfers without a receipt.
+Later runs had 5 to 12 runnable threads per core, and decide no timing. `long/erased-stake.toml` stalled for 21.2 s and 18.7 s, and the first run left 0.5% of its transfers without a receipt.
+A shorter variant with 28 blocks after the snapshot stalled for 18.3 s on four exclusive cores.
 The backfill at 100 Mbit/s took 18.8, 10.8 and 23.8 s before, and 14.0, 22.8 and 5.0 s after. **No run of that scenario has met its deadline of 16 s with its full load.**
 
 The sources' p99 was 2.05 s before and 2.04 s after in the backfill at 100 Mbit/s, and 2.43 s both times with six distant sources.
@@ -61,6 +62,9 @@ The run of 26.8 s had three of four sources. One of them stayed at its lowest ra
 
 `TestSyncUsesABusySourceFullyWithoutRefusals` and `TestSyncReturnsToASourceThatHasRefused` reproduce causes 1 and 2 on a simulated network. `TestErasedStakeRecoversWithinTwiceItsDownloadTime` only
 guards the result: at its 2.9 Mbit/s the lowest serving rate already fills the links, and it took 9.5 s before and 10.2 s after, against a limit of 8 s.
+
+With the changes, `TestWAN/40mbit` with 24 validators caught up in 14.5 s, at a p99 of 2.39 s. `TestRandomFaults` passed 1,500, 1,000 and 600 seeds on three successive builds,
+and the sparse and the resource variant 60 each.
 
 ## Not run
 
