@@ -131,7 +131,7 @@ func New(config Config) (*Client, error) {
 		config.Transport = NewTransport(config.RootCAs)
 	}
 	c := &Client{config: config}
-	c.readThrottle = newThrottle(config.Genesis)
+	c.readThrottle = newThrottle(config.Genesis, true)
 	c.submitThrottles, _ = lru.New[throttleKey, *throttle.Throttle](maxSubmitThrottles) // Only a size below 1 fails.
 	for _, text := range config.URLs {
 		baseURL, err := parseBaseURL(text, config.Token != "")

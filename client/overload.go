@@ -32,9 +32,9 @@ type throttleKey struct {
 
 // newThrottle returns a throttle for the problem overloaded. Other failures start
 // no limit, so that the client returns from an outage at once.
-func newThrottle(genesis *types.Genesis) *throttle.Throttle {
+func newThrottle(genesis *types.Genesis, isForRetries bool) *throttle.Throttle {
 	config := throttle.Config{Period: minThrottlePeriod, Burst: throttleBurst, FloorPerSecond: minRequestsPerSecond}
-	if genesis != nil {
+	if config.HasSlowStart = isForRetries; genesis != nil {
 		config.Period = max(genesis.SlotDuration(), minThrottlePeriod)
 	}
 	return throttle.New(config)
@@ -44,7 +44,7 @@ func (c *Client) getSubmitThrottle(key throttleKey) *throttle.Throttle {
 	if existing, isFound := c.submitThrottles.Get(key); isFound {
 		return existing
 	}
-	added := newThrottle(c.config.Genesis)
+	added := newThrottle(c.config.Genesis, key.nodeIndex == retriesIndex)
 	if existing, isFound, _ := c.submitThrottles.PeekOrAdd(key, added); isFound {
 		return existing
 	}

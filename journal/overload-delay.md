@@ -78,3 +78,11 @@ A transfer that shares a large bundle for the archive nodes with the backlog can
 
 **Refusing before the body.** An HTTP/2 client has sent up to the stream's window before any answer, and `x/net/http2` cannot widen one stream's window. A small one would limit each upload to a window per round trip.
 The node does refuse by the first item now. A transaction of 1,000 transfers exceeded the 16 KiB prefix, so each refusal had decoded and hashed all of it: 30% of a flooded node's profile.
+
+## An allowance that sustained itself
+
+After a power loss of 1,000 validators, one member's 6,000 retries did not drain in 45 s, on an idle network. Its node had been congested for three blocks that delivered almost nothing, so it took that for its capacity,
+and the allowance grew by a percent per block. The client followed the node down to 60 requests/s. Before the allowance lasted 32 blocks, the same would have happened: it ends only without refusals.
+
+Now a block below 256 KiB gives retries at least that much, and the allowance doubles while blocks are below 1 MiB or a third of the overload's. The client's rate for retries doubles in each slot without a refusal.
+Unit tests drain that backlog in three blocks at the node, and within five slots at the client. The run with 1,000 validators was not repeated for this entry.

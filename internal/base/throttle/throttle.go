@@ -13,6 +13,8 @@ const (
 	// headroomFactor is the sent rate over the admitted one, while the receiver refuses at least minRefusedRatio of what it
 	// admits. With fewer refusals the factor grows in proportion, and below minRefusedCost there is no limit.
 	headroomFactor, minRefusedRatio, minRefusedCost = 1.5, 1.0 / 8, 1.0 / 8
+	// With Config.HasSlowStart, the rate doubles in each period but the first after the last refusal, up to maxDoublings times.
+	maxDoublings = 16
 	// The costs are moving averages with a time constant of averagedPeriods.
 	averagedPeriods = 2
 	// A success after outagePeriods without one ends the limit, because an outage says nothing about capacity.
@@ -27,6 +29,8 @@ type Config struct {
 	Period time.Duration
 	// Burst is the cost that passes after the first refusal, and FloorPerSecond what passes without any admission.
 	Burst, FloorPerSecond float64
+	// HasSlowStart raises the rate faster once refusals end. It suits retries, of which the receiver has a limit of its own.
+	HasSlowStart bool
 }
 
 // Throttle is a token bucket whose rate follows the cost that was sent and not refused. It limits
@@ -38,8 +42,8 @@ type Throttle struct {
 
 	mutex sync.Mutex
 	// admittedCost includes the requests that have no answer yet. It was nearly 0 at startedAt.
-	balance, admittedCost, refusedCost float64
-	updatedAt, startedAt, succeededAt  time.Time
+	balance, admittedCost, refusedCost           float64
+	updatedAt, startedAt, refusedAt, succeededAt time.Time
 }
 
 // New returns a throttle without a limit.
@@ -83,7 +87,7 @@ func (t *Throttle) RecordRefusal(refusedCost float64, sentAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.updateBalance()
-	t.refusedCost += refusedCost
+	t.refusedCost, t.refusedAt = t.refusedCost+refusedCost, t.updatedAt
 	// Requests whose refusal the receiver delays have long counted as admitted, which their full cost offsets.
 	if age := t.updatedAt.Sub(sentAt); age <= t.config.Period {
 		refusedCost *= t.computeDecay(age)
@@ -121,5 +125,8 @@ func (t *Throttle) updateBalance() {
 	averagedSeconds := averagedPeriods * period.Seconds() * (1 - t.computeDecay(max(now.Sub(t.startedAt), period/2)))
 	factor := headroomFactor * max(minRefusedRatio*t.admittedCost/t.refusedCost, 1)
 	costPerSecond := factor*t.admittedCost/averagedSeconds + t.config.FloorPerSecond
+	if t.config.HasSlowStart {
+		costPerSecond *= math.Exp2(min(max(now.Sub(t.refusedAt).Seconds()/period.Seconds()-1, 0), maxDoublings))
+	}
 	t.balance = min(t.balance+costPerSecond*elapsed.Seconds(), max(t.config.Burst, costPerSecond*period.Seconds()/4))
 }

@@ -105,3 +105,22 @@ func TestDelayedRefusalsLowerTheRateToo(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogLeavesALowRateWithinAFewPeriods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlogCount, maxDuration = 6000, 5 * period
+		config := testConfig
+		config.HasSlowStart = true
+		limit := New(config)
+		for range 10 {
+			runPeriod(limit, 60)
+		}
+		start := time.Now()
+		for range backlogCount {
+			limit.Wait(t.Context(), 1)
+		}
+		if elapsed := time.Since(start); elapsed > maxDuration {
+			t.Fatalf("%d requests took %v, expected at most %v", backlogCount, elapsed, maxDuration)
+		}
+	})
+}

@@ -267,7 +267,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	q.updateLargestMember()
 }
 
-// applyDelayLimit reports whether the block was late. A node with only sharedBytes cannot shorten the delay.
+// applyDelayLimit reports whether the block was late. A node with a small part of the load cannot shorten the delay.
 func (q *Quota) applyDelayLimit(load blockLoad, endsStall bool) (isLate bool) {
 	if endsStall {
 		q.delay = delayLimit{baseDelay: q.delay.baseDelay}
@@ -277,7 +277,7 @@ func (q *Quota) applyDelayLimit(load blockLoad, endsStall bool) (isLate bool) {
 			deliveredBytes: q.estimateCapacity(), pendingBytes: q.memberBytes.GetTotal(), overdueBytes: load.overdueBytes,
 		})
 	}
-	q.limitBytes = min(q.limitBytes, max(q.delay.getLimitBytes(), q.floorBytes, q.sharedBytes))
+	q.limitBytes = min(q.limitBytes, max(q.delay.getLimitBytes(), q.floorBytes, q.sharedBytes, 2*idleBlockBytes))
 	return isLate
 }
 

@@ -17,6 +17,8 @@ const (
 	nearCapacityRatio = 2.0 / 3
 	// One block lowers the capacity to at least capacityDecay of itself.
 	capacityDecay = 15.0 / 16
+	// Any network carries blocks of idleBlockBytes. Below smallBlockBytes, the retries double with each timely block.
+	idleBlockBytes, smallBlockBytes = 256 << 10, 1 << 20
 	// A block is timely if it leaves at most maxLateRatio of a slot's transactions late.
 	maxLateRatio = 1.0 / 64
 )
@@ -70,7 +72,8 @@ func (a *retryAllowance) getMinLimitBytes() int { return int(minRetryRatio*a.cap
 // renewLimit runs after each block.
 func (a *retryAllowance) renewLimit(slot slotSummary) {
 	newBytes := max(slot.admittedBytes-a.usedBytes.GetTotal(), 0)
-	isUsed := 4*a.usedBytes.GetTotal() >= 3*a.limitBytes
+	retriedBytes := a.usedBytes.GetTotal()
+	isUsed := 4*retriedBytes >= 3*a.limitBytes
 	a.usedBytes = fairshare.Counter{}
 	if a.idleBlockCount++; !slot.wasFull {
 		a.overloadedBlockCount = 0
@@ -87,6 +90,10 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 		a.targetBytes = initialLoadRatio * a.capacityBytes
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0
+	case !slot.wasFull && slot.blockBytes < max(smallBlockBytes, a.fullBlockBytes/3) &&
+		float64(newBytes+2*retriedBytes) > a.targetBytes:
+		// The estimate of the capacity dates from a fault, and the allowance itself keeps the blocks small.
+		a.targetBytes = float64(newBytes + 2*retriedBytes)
 	case slot.isLate:
 		a.timelyBlockCount = 0
 	case isUsed:
@@ -94,6 +101,9 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 			a.timelyBlockCount = 1
 		}
 		a.targetBytes *= 1 + growthStep*float64(a.timelyBlockCount)
+	}
+	if !slot.wasFull && slot.blockBytes < idleBlockBytes && a.capacityBytes > 0 {
+		a.targetBytes = max(a.targetBytes, float64(newBytes+idleBlockBytes))
 	}
 	a.limitBytes = max(int(a.targetBytes)-newBytes-slot.lateBytes, a.getMinLimitBytes())
 }

@@ -2,10 +2,11 @@ package mempool
 
 import "testing"
 
-const testCapacityBytes, testRetryBytes = 1_200_000, 1000
+const testCapacityBytes, testRetryBytes, testBlockBytes = 1_200_000, 1000, 2_000_000
 
 var overloadedSlot = slotSummary{
 	admittedBytes: testCapacityBytes, deliveredBytes: testCapacityBytes, wasFull: true, wasCongested: true,
+	peakBlockBytes: 2 * testBlockBytes,
 }
 
 // offerRetries returns how much of twice the capacity a admits.
@@ -54,15 +55,15 @@ func TestRetriesGetWhatNewRequestsLeave(t *testing.T) {
 	if !a.admitRetry("small", testRetryBytes, false) {
 		t.Fatal("one member's retries exclude another's")
 	}
-	a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes})
+	a.renewLimit(slotSummary{blockBytes: testBlockBytes, admittedBytes: newBytes + retryBytes})
 	if admittedBytes := offerRetries(a, true); admittedBytes != retryBytes {
 		t.Fatalf("a node that is behind admits %d bytes of retries, expected %d", admittedBytes, retryBytes)
 	}
 	retryBytes += checkRetries(t, a, "beyond the minimum after the overload", 0.36, 0.39)
-	a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes, lateBytes: testCapacityBytes / 20})
+	a.renewLimit(slotSummary{blockBytes: testBlockBytes, admittedBytes: newBytes + retryBytes, lateBytes: testCapacityBytes / 20})
 	retryBytes = checkRetries(t, a, "after a block that left transfers late", 0.27, 0.30)
 	for range 30 {
-		a.renewLimit(slotSummary{admittedBytes: newBytes + retryBytes})
+		a.renewLimit(slotSummary{blockBytes: testBlockBytes, admittedBytes: newBytes + retryBytes})
 		retryBytes = offerRetries(a, false)
 	}
 	if retryBytes < 2*testCapacityBytes {
@@ -76,4 +77,22 @@ func TestAllowanceEndsWithTheBacklog(t *testing.T) {
 		a.renewLimit(slotSummary{})
 	}
 	checkRetries(t, a, "after blocks without a refusal", 2, 2)
+}
+
+// After a power loss, a node is congested for a few blocks that deliver almost nothing.
+func TestBacklogDrainsOnAnIdleNetworkWhateverTheEstimatedCapacity(t *testing.T) {
+	const backlogBytes, newBytes, maxBlockCount = 6000 * 140, 70 * 140, 3
+	a := new(retryAllowance)
+	for range minOverloadedBlocks {
+		a.renewLimit(slotSummary{deliveredBytes: 8000, peakBlockBytes: 100_000, wasFull: true, wasCongested: true})
+	}
+	retryBytes, drainedBytes := 0, 0
+	for range maxBlockCount {
+		a.renewLimit(slotSummary{admittedBytes: retryBytes, blockBytes: newBytes + retryBytes})
+		retryBytes = offerRetries(a, false)
+		drainedBytes += retryBytes
+	}
+	if drainedBytes < backlogBytes {
+		t.Fatalf("%d blocks admit %d bytes of retries, expected at least %d", maxBlockCount, drainedBytes, backlogBytes)
+	}
 }
