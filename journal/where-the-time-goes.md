@@ -87,7 +87,7 @@ In B, the chain was too young for a snapshot, so every node executed it again fr
 The rest of the 19.7 s is the backlog: members whose nodes start last, [dials](redial-storm.md), and admission, which lets retries in slowly.
 
 C ended with a real power loss of all machines. Finality returned after about 10 s, and nothing final was lost. **But 2,614 transfers got no receipt before their clients gave up**, and 1,399 of those had settled.
-On an idle network, a node kept refusing retries, because their allowance shrank with its own refusals. ea875ac4 changes that allowance. It has not run at this size.
+On an idle network, a node kept refusing retries: [its allowance sustained itself](overload-delay.md#an-allowance-that-sustained-itself). d573b94d fixes that in unit tests. It has not run with real processes.
 
 ## What stands in the way
 
