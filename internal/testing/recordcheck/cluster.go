@@ -335,6 +335,10 @@ func killAllNodes() {
 
 func stopCluster() {
 	stopGateways()
+	powerOffNodes()
+}
+
+func powerOffNodes() {
 	killAllNodes()
 	for node := range instanceCount {
 		clearTmpfs(node)

@@ -165,7 +165,7 @@ func cutPower(staleNodes []int, hold time.Duration) {
 		createBackup(node)
 	}
 	time.Sleep(6 * *slot)
-	stopCluster()
+	powerOffNodes()
 	logEvent("  stale disks %v at height %d", staleNodes, tipHeight.Load())
 	for _, node := range staleNodes {
 		restoreBackup(node)
