@@ -44,10 +44,14 @@ Unless noted, they shared 20 cores at a load of 50 to 260. "Ended" counts the la
 | cf5ce7cc | An upgrade from 5a69bec9 | 1,200 | 176, 445 | 141,483 | 8,387 | 465 | 43,250 | **Failed:** find 7, and two gaps of finality of up to 5.6 s, against 4 s. No wrong answer. |
 | 541a9a86 | Version 5 | 360 | 68, 157 | 79,766 | 6,286 | 342 | 34,726 | No violation |
 | 47af5870 | Version 5 | 780 | 128, 281 | 140,344 | 12,612 | 930 | 48,494 | No violation |
+| 33551dc7 | An upgrade from 5a69bec9 | 1,200 | 241, 435 | 166,555 | 10,389 | 452 | 41,114 | **Failed:** finds 8 and 9, and an error of the driver. No wrong answer. |
 
 The two gaps came at a load of 230, with 30% of the CPU time stolen by the host. The machine is the likely cause, but that is not proven.
 
-That run also reported the `PDNG` with which a gateway refuses every message before version 5, as the manual says. The checker now accepts that refusal for a message that was created before the activation, and for no other.
+That first upgrade also reported the `PDNG` with which a gateway refuses every message before version 5, as the manual says. The checker now accepts that refusal for a message that was created before the activation, and for no other.
+
+The driver's error: a power cut of the nodes also killed the gateways, which stayed down until their own next kill. In the second upgrade, one member's inbox thus missed the last 13 blocks.
+All runs up to that one had these further outages.
 
 Two trial runs of a minute came first. In one, a named return was answered `rejected`, and its duplicate then settled. The authors had found that too, and fixed it before the gateway landed.
 A third trial found its ports taken by another network, and sent it requests. The driver now probes its ports first.
@@ -65,10 +69,15 @@ A third trial found its ports taken by another network, and sent it requests. Th
 | 5 | A gateway whose node lagged by a block answered 404 to the accept of a hold that the other gateway had just delivered. A hub does not repeat that. | The record, 5 times in 7 minutes | Fixed: it first waits for a current block. It is now a violation. |
 | 6 | The fix of find 3 put an unkeyed hash of the ID and the details into the public memo. A dictionary of names revealed the customer. | Reading the fix | Fixed: the tag is keyed. Under another key, the gateway compares the decrypted details. |
 | 7 | After an upgrade, a gateway refused new pacs.008 messages without an `EndToEndId`, for up to 27 days. Its remedy named a flag that only `pay` has. | The record, 2,283 times | Fixed by `--confirm-new-messages`, which the record check now passes. |
+| 8 | The new client could not read a balance or a statement from a node of 5a69bec9 with over about 4,096 accounts, although clients must upgrade first. It required the stripe of the reserved amounts, which that node omits. | The record, 17 times in 5 s of 1,200 | Fixed, with a test. |
+| 9 | Beside a node of 5a69bec9, a reused ID got 404 instead of `id_conflict`. | The record, 64 times | Fixed, with a test. |
+
+Find 8 was almost missed. In a small network that stripe is empty, and so verifies when it is absent. The driver's 480 accounts hid it, except for 5 s that are not explained: most likely opened accounts
+then filled the stripe, and the gateways soon moved to upgraded nodes. A test of compatibility needs a state of a realistic size, and the real earlier program on the other side.
 
 Find 6 came from the tester's own proposal for find 3. A fix needs the same test as the feature.
 
-These had no find: 934 inbox messages from hostile memos and details against their schemas; 70,000 holds of one member, of which 65,536 timed out at once; client certificates;
+These had no find: 14 commands of 5a69bec9 against an upgraded node with 120,000 accounts; 934 inbox messages from hostile memos and details against their schemas; 70,000 holds of one member, of which 65,536 timed out at once; client certificates;
 oversized, nested and malformed bodies; a gateway without the other's directory; `pay` and a gateway with one message; a token that is removed under a running gateway; an export with open holds and partial returns.
 
 ## Review
@@ -81,6 +90,7 @@ oversized, nested and malformed bodies; a gateway without the other's directory;
 | The lab's checker, the simulator's checks, mutants, scenarios and changed tests | Each is as strict as before, with one exception: the lab's bound on `outcome_count` is 2^18 higher, also for a run without holds. It still recomputes the roots. |
 | `wan/instant-payments.toml` was changed to 100 accepts per signature. | **Not as strict.** It is back to its first form, and the easier one is a second file. |
 | A signer repeats an unconfirmed swap. | Safe. Two copies of one record both know its watermarks, and each needs a fresh digest for a further signature. |
+| Two tests of proofs and of the order in a group were replaced, and the test of snapshot heights expects one more. | Each is as strict. |
 | Outlines for execution omit later outcomes. | The stored results are those of execution. Backfill still requires them. |
 
 ## Not checked
