@@ -42,9 +42,7 @@ type attesting struct {
 	// unattestedBytes has, by member, the entries with lacksKeeper.
 	unattestedBytes fairshare.Counter
 	// retryCount counts the retries since no entry lacked a keeper.
-	retryCount int
-	// burstMessageCount rotates the messages of a burst over their disseminators.
-	burstMessageCount      int
+	retryCount             int
 	flushTimer, retryTimer *loop.Trigger
 }
 
@@ -172,21 +170,12 @@ func (p *Pool) flushBundles() {
 		}
 		return !unsent.isAttesting()
 	})
-	messageBytes, burstDisseminators := fullMessageBytes, p.listBurstDisseminators(ready)
-	if len(burstDisseminators) > 0 {
-		messageBytes = p.tuning.WideAreaBatchBytes * 3 / 4
-	}
 	for len(ready) > 0 {
 		count := 0
-		for sizeBytes := 0; count < min(len(ready), maxBundlesPerMessage) && sizeBytes < messageBytes; count++ {
+		for sizeBytes := 0; count < min(len(ready), maxBundlesPerMessage) && sizeBytes < fullMessageBytes; count++ {
 			sizeBytes += ready[count].sizeBytes
 		}
-		if len(burstDisseminators) > 0 {
-			p.burstMessageCount++
-			p.sendBundles(ready[:count], burstDisseminators[p.burstMessageCount%len(burstDisseminators)])
-		} else {
-			p.sendBundles(ready[:count], p.selectDisseminator())
-		}
+		p.sendBundles(ready[:count])
 		ready = ready[count:]
 	}
 }

@@ -223,8 +223,8 @@ func (p *Pool) forwardUnsent() {
 	p.Quota.setBlocked(len(p.unsent) > 0)
 }
 
-func (p *Pool) sendBundles(bundles []*bundle, disseminator types.NodeID) {
-	hasBacklog := len(p.unsent) > 0
+func (p *Pool) sendBundles(bundles []*bundle) {
+	disseminator, hasBacklog := p.selectDisseminator(), len(p.unsent) > 0
 	timeout := p.computeTimeout(hasBacklog)
 	p.prefersSelf = false
 	message := &forwarded{checkedHeight: p.tip.Height, timeoutMillis: uint32(timeout.Milliseconds()), hasBacklog: hasBacklog}

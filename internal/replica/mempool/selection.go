@@ -34,22 +34,6 @@ func (p *Pool) selectDisseminator() types.NodeID {
 	return preferred[p.ctx.Random().IntN(len(preferred))]
 }
 
-// listBurstDisseminators returns all usable ones at the own site if ready is part of a burst, and otherwise nil. Each has
-// its own connections to the other sites, whose TCP windows limit it. On full links, the further copy would only add delay.
-func (p *Pool) listBurstDisseminators(ready []*bundle) []types.NodeID {
-	sizeBytes := p.unsentBytes + p.window.inFlightBytes
-	for _, next := range ready {
-		sizeBytes += next.sizeBytes
-	}
-	// A backlog would fill the queues of all of them, in front of the other nodes' transactions.
-	isBacklog := p.Quota.getSizeBytes() > p.Quota.getDeliveredBytes()*3/2
-	if len(ready) == 0 || sizeBytes < p.tuning.MinBurstBytes || isBacklog || !p.peers.IsWideArea() || p.peers.IsCongested() || p.prefersSelf {
-		return nil
-	}
-	isRemote := func(node types.NodeID) bool { return !p.peers.IsSelf(node) && !p.peers.IsSameSite(node) }
-	return slices.DeleteFunc(p.listUsableDisseminators(), isRemote)
-}
-
 // countPreferred extrapolates from the own queue too, so that a sudden load spreads at once.
 // Less than a bundle may be one request, and says nothing about the other nodes.
 func (p *Pool) countPreferred() int {

@@ -33,8 +33,6 @@ type Batches struct {
 	// BytesPerDisseminator of each block take one more disseminator into use. Each one costs
 	// every validator about ten messages per slot, however little it sends.
 	BytesPerDisseminator int
-	// With several sites, a node with MinBurstBytes that are not published yet uses all disseminators at its site.
-	MinBurstBytes int
 	// DisseminatorProbeInterval is the mean time between an ingress node's probes of the disseminators.
 	DisseminatorProbeInterval time.Duration
 	// Above MaxQueuedBytes, a disseminator accepts from a sender only its share of them.
@@ -99,7 +97,6 @@ func newBatches(slot time.Duration) Batches {
 		HedgeDelay:                slot / 16,
 		MaxMissedBlocks:           2,
 		BytesPerDisseminator:      256 << 10,
-		MinBurstBytes:             40 << 10,
 		DisseminatorProbeInterval: 8 * slot,
 		MaxQueuedBytes:            24 << 20,
 		MinRoundBytes:             256 << 10,
