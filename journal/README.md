@@ -17,6 +17,8 @@ Each entry says what the problem was, what was tried, and why one option was cho
 - [Backup and restore as commands](backup-and-restore.md)
 - [Block store: one journal on the voting path](block-store.md)
 - [BLS verification](bls-verification.md)
+- [Loading and checking holds and queues](checking-holds-and-queues.md)
+- [Two-phase payments on three sites](two-phase-latency.md)
 - [Checking a history in bounded memory](bounded-history-check.md)
 - [The long runs of bounded history](bounded-history-runs.md)
 - [Tree or erasure-coded broadcast](broadcast.md)
