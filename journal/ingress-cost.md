@@ -45,3 +45,23 @@ signature check and 60 µs of admission. That is a fifth of a core in all, and i
 - A multiproof covered the found outcomes of a transaction that was refused for another of its IDs. The client then could not verify
   the response's other transactions. A refused transaction now contributes no item.
 - A lookup could return a receipt above its own height. Peers were suspected, but the cause was the later search of the archive.
+
+## Fewer allocations and larger groups
+
+`marrow-lab bench --hot-ratio 0.2 --members 640 --validators 2 --stakes 2,1 --load-nodes 1 --cores-per-node 2,5 --rate 100000` on a Xeon with IFMA. The ingress node took 10.1, 10.7 and 10.9 µs
+per transfer more than the other at 08817e49, and 9.8, 8.9 and 9.3 µs at ea875ac4, alternately. The changes were not timed one by one. The sizes are from the heap profile before them, of 3.7 kB per transfer.
+
+| Change | Bytes per transfer that were allocated there |
+| --- | --- |
+| A forwarded message is built in a reused buffer, and encoded at its size | 660 |
+| Request bodies use pooled buffers | 490 |
+| A batch is compressed in a reused buffer | 160 |
+| `CheckTransaction` no longer moves its argument to the heap | 115 |
+| Groups of up to 4,096 transfers, and only 20 per slot until its last quarter | None. Each equation with 640 keys costs 2 ms. |
+
+What remains is flat, in µs per own transfer: HTTP, base64 and the answer 2.6; the pool and forwarding 1.6; compression and hashing of the batch 1.0; admission 0.9; garbage collection 0.7; small equations 0.7.
+A SIMD decoder for base64 would save about 0.2, and was left out because it is assembly on untrusted input.
+
+**One ingress node ends at about 200,000/s on five cores.** It held 150,000/s at 2.3 cores. At 200,000/s it settled four blocks of up to 438,000 transfers, then finalized a second or more after the other
+validator, which was a quorum alone, and never recovered: 128,908/s. The cause was not traced. Its event loop takes 3.7 µs per own transfer, of which 1.2 is the batch's compression, hash and signature,
+so moving those to a lane is the next step. With 12 cores, that node and the load generator leave no way to reach the limit of a four-core validator.

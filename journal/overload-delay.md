@@ -37,6 +37,9 @@ The rule is the same each time: no queue stands, and the excess ends at the earl
 A caller with `MaxAttempts: 1` and its own retries then looked like new load. The node had never seen the first attempt, and after a burst a third of the new requests were refused for 25 s.
 The client now remembers the calls that ended as overloaded, with the set that the node uses.
 
+That made `overload-burst.toml` worse at first: 4,800/s after the burst. The node delays its refusals of retries, and the throttle counted them as admitted meanwhile, so it kept sending 2,000 per second.
+A refusal that comes after a slot now subtracts its full cost. The allowance had also taken its own small blocks for the capacity. With both changes, p99 was 2.4 s from 20 s after the burst.
+
 ## The delay limit
 
 If the cores were busy throughout a slot, admitting x% less makes the next block earlier by x% of a slot. So the limit is the delivered rate times 1 + slack/slot, where the slack is
@@ -73,6 +76,12 @@ It now lasts 32 blocks, grows only while used, and grows slowly once all nodes t
 `TestBacklogOfOneMemberDelaysNoOther` failed for 9 of 60 seeds. The README blamed the disseminator's window, but in most cases the transfer had been ordered, and skipped by a full block.
 With small bundles in batches of their own, and those first in a leader's part, 200 of 200 seeds pass. This applies only while blocks are at the rules' limits.
 A transfer that shares a large bundle for the archive nodes with the backlog can still be skipped with it.
+
+## What is still missed
+
+- Default retries keep 88% of the goodput in the mean of three runs, and 75% in the worst pair. Their refusals' p99 rose from 2 to 3.5 s, which was not traced.
+- `overload-burst.toml` settles about 13,000/s in its burst. The rule for a standing queue cut the p99 of refusals from 10 s to under 3 s, and the peak RSS from 800 to under 550 MiB, but raised no goodput.
+- A flood on a node with one core leaves other members a p99 of 3.2 s. The 3.5 s of an earlier run on two cores did not recur with either commit: the worst were 2.97 s before, and 2.70 s now.
 
 ## Not built
 
