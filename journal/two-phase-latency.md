@@ -44,6 +44,7 @@ and that carries about 250 KB/s between sites. So a block took 9 s to fetch, and
 table of traffic showed 18 sync responses with 41 MB. Backfill stores blocks without executing them, so it still pays that time.
 
 **The third was the lab's own fault.** All clients share one TUN device, and a write to it runs the receiver's TCP. The first guess was crowded cores, but 32 cores shortened the stage only from 0.85 to 0.75 s.
+With 12 validators and the clients on 12 cores, the cores are the limit: one run each had 7.01 s before and 6.95 s after, and 6.80 and 6.98 s around a cut.
 Earlier figures of `wan/` include this delay in their receipts.
 
 ## Not kept
