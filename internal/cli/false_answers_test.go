@@ -71,7 +71,7 @@ func TestStatementWithAFalseTransferFails(t *testing.T) {
 			f.editResponses("/statement", edit)
 			f.requireOutput(app.ExitFailure, "statement member-1/0 --json", "invalid response")
 			// CSV needs no batch, and the error must come from the entry, not only from the closing balance.
-			f.requireOutput(app.ExitFailure, "statement member-1/0 --csv", "1:0")
+			f.requireOutput(app.ExitFailure, "statement member-1/0 --csv", `entry "1:0"`)
 		})
 	}
 }
