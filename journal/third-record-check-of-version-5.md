@@ -35,8 +35,8 @@ A build with three seeded bugs ran for 90 s without faults:
 
 ## Runs
 
-Nine nodes and four gateways ran with slots of 500 ms and all 29 kinds of node faults. Gateways were killed, stopped, paused and cut off meanwhile. Each run had halts that outlasted the holds, and pruned.
-Unless noted, they shared 20 cores at a load of 50 to 260. "Ended" counts the later outcomes of open payments, and "Inbox" the checked events.
+Nine nodes and four gateways ran with slots of 500 ms, under faults drawn from 29 kinds. Gateways were killed, stopped, paused and cut off meanwhile. Each run had halts that outlasted the holds.
+Unless noted, they pruned, and shared 20 cores at a load of up to 260. "Ended" counts the later outcomes of open payments, and "Inbox" the checked events.
 
 | Commit | Run | Seconds | Faults: nodes, gateways | Settled | Ended | Returns | Inbox | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -45,6 +45,10 @@ Unless noted, they shared 20 cores at a load of 50 to 260. "Ended" counts the la
 | 541a9a86 | Version 5 | 360 | 68, 157 | 79,766 | 6,286 | 342 | 34,726 | No violation |
 | 47af5870 | Version 5 | 780 | 128, 281 | 140,344 | 12,612 | 930 | 48,494 | No violation |
 | 33551dc7 | An upgrade from 5a69bec9 | 1,200 | 241, 435 | 166,555 | 10,389 | 452 | 41,114 | **Failed:** finds 8 and 9, and an error of the driver. No wrong answer. |
+| 6f3562db | An upgrade from 5a69bec9, too short to prune | 600 | 114, 198 | 82,327 | 6,297 | 521 | 26,019 | No violation |
+| 4896fc9b | Version 5, on eight exclusive cores | 355 | 70, 123 | 144,517 | 11,974 | 565 | 39,100 | No violation; the longest gap was 0.7 s |
+
+The last two runs have the same product code. No single run had an upgrade, pruning and no violation.
 
 The two gaps came at a load of 230, with 30% of the CPU time stolen by the host. The machine is the likely cause, but that is not proven.
 
