@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -59,9 +60,13 @@ func TestOnlyProbesNeedNoCredential(t *testing.T) {
 				t.Errorf("%s with the gateway token %q has the statuses %v, expected %v", path, gatewayToken, actual, expected)
 			}
 		}
-		if status := getStatus("/readyz", "", new(tls.Certificate)); status != http.StatusOK {
-			t.Errorf("/readyz has the status %d, expected 200", status)
-		}
+		// Readiness lapses whenever the node takes a second for a block.
+		nodetest.WaitUntil(t, func(context.Context) error {
+			if status := getStatus("/readyz", "", new(tls.Certificate)); status != http.StatusOK {
+				return fmt.Errorf("/readyz has the status %d, expected 200", status)
+			}
+			return nil
+		})
 	}
 }
 
