@@ -66,6 +66,13 @@ BBR instead of CUBIC did not help with the earlier router: 7.13 s against 6.94 s
 
 The first run had 9 validators on 12 cores, a signature per accept, and payees that read all their events. Finality took up to 1.5 s without a fault, and the run did not complete.
 
+## Both scenarios in full
+
+With the earlier router, the worst 10 s without a fault had 6.92 and 10.5 s with 100 accepts per signature, and 6.94 s with one; a failing site gave 6.63, 8.40 and 9.33 s.
+With the present router, each file ran three times on 32 idle cores; [performance.md](../docs/performance.md#two-phase-payments) has the figures. No payment was unfinished.
+The batched file **passed once**, and otherwise missed only the 5 s without a fault. The file with a signature per accept **failed each time**, by about 2 s without a fault and by up to 0.5 s with one.
+Its median is 4.2 to 5.6 s against 3.5 to 3.8 s, which suggests that many more of its accepts miss their block.
+
 ## The plain load
 
 Six alternating runs at 20,000 plain transfers per second on four cores cost the generator 22.1 to 22.8 µs per transfer before these changes, and 22.3 to 22.5 µs after them.
