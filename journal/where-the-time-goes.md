@@ -112,3 +112,4 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | With half a virtual core each, 1,000 validators were starved, and collapsed in the site's failure. Which of those findings remain with a core each? | 32 cores are 30 times more crowded. | 125 machines with eight cores |
 | Do larger batches, and admission that allows for a failover, bring 100,000/s within 5 s? | As in the first row | As in the first row |
 | Do the rule for slow hosts and the shared redial remove the slow windows among 1,000? What do equivocators, a lossy switch, status queries, a power loss of all machines and 30,000/s add? | The simulator did not reproduce the slow leaders. Only separate machines drop unsynced writes. | 125 machines with eight cores, for three runs |
+| Do 1,000 validators hold 30,000/s while a site fails? Does a rolling upgrade from version 4's full mesh disturb 1,000 under load? Do 640 hold 500 ms slots on three sites? | 30,000/s among 1,000 needs about 600 cores, and the other two about 200. On 32 cores every deadline is decided by crowding. | 125 machines with eight cores, and 7 for the load, for one run each |
