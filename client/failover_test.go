@@ -35,7 +35,7 @@ func TestBackoffIsASmallPartOfAnOutage(t *testing.T) {
 
 func TestOnlyRetriesAfterOverloadHaveABudget(t *testing.T) {
 	const callCount, durationSeconds = 500, 20
-	const budgetedCount = callCount + throttleBurst + minRequestsPerSecond*durationSeconds + 2
+	const budgetedCount = callCount + throttleBurst + minRequestsPerSecond*durationSeconds + 1
 	for _, code := range []Code{CodeOverloaded, CodeRecovering} {
 		synctest.Test(t, func(t *testing.T) {
 			c, err := New(Config{URLs: []string{"http://127.0.0.1:0"}})

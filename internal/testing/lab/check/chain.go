@@ -21,6 +21,8 @@ type chain struct {
 	claims map[uint64]claim
 	// headers has those with a verified finality proof.
 	headers map[uint64]types.Header
+	// closedCounts has the number of later outcomes of each block whose node has reported its counts.
+	closedCounts map[uint64]int
 	// advances ascend strictly in height, and in time.
 	advances []advance
 	// disagreements describes each conflicting pair of blocks once.
@@ -57,6 +59,7 @@ func (c *checker) isHonestKey(validator types.NodeID) bool {
 // checkChain verifies every proof, and compares every claim of finality with the others (promise 1).
 func (c *checker) checkChain() error {
 	c.chain = chain{claims: map[uint64]claim{}, headers: map[uint64]types.Header{}, isDisputed: map[types.Hash]bool{}}
+	c.closedCounts = map[uint64]int{}
 	c.addEras()
 	distinctHeaders := map[types.Hash]*types.Header{}
 	for _, s := range c.shards {
@@ -156,6 +159,9 @@ func (c *checker) addBlock(s *shard, block *client.Block, distinctHeaders map[ty
 		distinctHeaders[hash] = new(block.Header)
 	}
 	s.blockHeaders = append(s.blockHeaders, distinctHeaders[hash])
+	if block.Counts != nil {
+		c.closedCounts[height] = block.Counts.ClosedCount
+	}
 	if block.Height != height || block.Header.Height != height || block.Hash != hash || hashVotes(&block.Votes) != block.Header.VotesHash {
 		c.agreement.addViolation("the height, hash or votes of block %d contradict its header", height)
 	}

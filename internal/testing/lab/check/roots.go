@@ -35,7 +35,11 @@ func (c *checker) checkOutcomeRoots() error {
 }
 
 func (c *checker) checkOutcomeRoot(header *types.Header, leaves []*indexedLeaf) {
-	if header.OutcomeCount > min(c.genesis.MaxBlockTransfers, types.MaxItemsPerBlock)+maxLaterOutcomes {
+	laterCount := maxLaterOutcomes
+	if closedCount, isKnown := c.closedCounts[header.Height]; isKnown {
+		laterCount = min(closedCount, maxLaterOutcomes)
+	}
+	if int(header.OutcomeCount)-laterCount > int(min(c.genesis.MaxBlockTransfers, types.MaxItemsPerBlock)) {
 		c.receipts.addViolation("block %d has %d outcomes, more than genesis allows", header.Height, header.OutcomeCount)
 		return
 	}
