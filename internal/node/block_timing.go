@@ -34,7 +34,7 @@ func (n *node) listRecentBlocks(set *types.ValidatorSet) []timeline.Block {
 	overdueDelay := ctx.Slot / 2
 	if ctx.Timeline.MeasureDelay(ctx.Elapsed()) > overdueDelay {
 		ctx.Timeline.SampleLateValidators(listLateValidators(set, func(index types.NodeID) bool {
-			return n.replica.Peers.GetHealth(index) != peers.Healthy
+			return n.replica.Peers.Detector.GetHealth(index) != peers.Healthy
 		}))
 	}
 	return ctx.Timeline.ListBlocks(ctx.Elapsed(), overdueDelay)

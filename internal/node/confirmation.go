@@ -38,7 +38,7 @@ func (n *node) watchConfirmation(remainingCount int) {
 	if table.Role() == peers.RoleActive {
 		return
 	}
-	if n.pollConfirmation(); remainingCount > 1 && table.Role() <= peers.RoleRecovering && !table.HasRecentTip() {
+	if n.pollConfirmation(); remainingCount > 1 && table.Role() <= peers.RoleRecovering && !table.Coverage.HasRecentTip() {
 		n.loop.After(n.replica.Context.Slot/2/confirmationPollCount, func() { n.watchConfirmation(remainingCount - 1) })
 	}
 }

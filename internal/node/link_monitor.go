@@ -36,7 +36,7 @@ func (n *node) monitorLink() {
 	interval := linkSampleSlots * n.replica.Context.Slot
 	for {
 		probeQueueing, err := callOnLoop(n.loop.ctx, n.loop, wire.PriorityConsensus, func(respond func(time.Duration)) {
-			n.loop.After(interval, func() { respond(n.replica.Peers.EstimateOwnQueueing()) })
+			n.loop.After(interval, func() { respond(n.replica.Peers.Timing.EstimateOwnQueueing()) })
 		})
 		if err != nil {
 			return

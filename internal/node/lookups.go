@@ -37,7 +37,7 @@ func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([
 					respond(replies)
 				}
 			}
-			n.replica.Peers.AfterDial(request.Validator, func() { n.fetchLookup(request, finish) })
+			n.replica.Peers.Dials.AfterDial(request.Validator, func() { n.fetchLookup(request, finish) })
 		}
 	})
 }

@@ -11,7 +11,7 @@ import (
 func (n *node) HandleConnect(peer wire.Peer) {
 	n.loop.events.push(wire.PriorityConsensus, func() {
 		n.replica.Peers.Add(peer)
-		n.replica.Peers.SetTransportRoundTrip(peer, n.loop.GetMinRoundTrip(peer))
+		n.replica.Peers.Timing.SetTransportRoundTrip(peer, n.loop.GetMinRoundTrip(peer))
 	})
 }
 

@@ -154,7 +154,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	}
 	n.replica.Context.ReadSuspendedDuration = process.ReadSuspendedDuration
 	n.suspicion.loadHeight(n.options.FS, n.home.DataDirectory())
-	n.replica.Peers.SetForkSuspected(n.GetSuspectedHeight() != 0)
+	n.replica.Peers.Halts.SetForkSuspected(n.GetSuspectedHeight() != 0)
 	n.replica.Chain.Subscribe(func(finalized *ledger.Finalized) { n.updateSuspicion(finalized.Block.Header.Height) })
 	n.replica.Chain.Subscribe(n.countMissedVote)
 	n.replica.Chain.Subscribe(n.markAbsentVoters)

@@ -34,18 +34,18 @@ func (n *node) publishReport() {
 	registry := r.Chain.Registry()
 	status := apitypes.ReplicaStatus{
 		State: apitypes.State(consensus.Role.String()), HasSynced: consensus.Role.CanVote(), WaitingReason: n.describeWait(&consensus),
-		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.FindMaxHeight(),
-		ConnectedStakeRatio:     float64(r.Peers.EstimateVotingStake(r.Peers.ListAnswering())) / float64(consensus.TotalStake),
+		View: consensus.View, Leader: consensus.Leader, PeerCount: traffic.PeerCount, PeerHeight: r.Peers.Claims.FindMaxHeight(),
+		ConnectedStakeRatio:     float64(r.Peers.Coverage.EstimateVotingStake(r.Peers.Detector.ListAnswering())) / float64(consensus.TotalStake),
 		DuplicatedStakeRatio:    float64(consensus.DuplicatedStake) / float64(consensus.TotalStake),
 		MissingIndexes:          n.listMissingValidators(&consensus),
 		Fencing:                 n.describeFencing(registry, &consensus),
 		IndexesWithoutIDs:       r.Pipeline.ListValidatorsWithoutIDs(),
 		MemberWithoutKeeper:     r.Pool.FindMemberWithoutKeeper(),
 		ArePeersMissingBodies:   r.Syncer.ArePeersMissingBodies(),
-		IsWideArea:              r.Peers.IsWideArea(),
+		IsWideArea:              r.Peers.Sites.IsWideArea(),
 		MissedVoteCount:         n.missedVoteCount,
 		ViewTimeoutCount:        consensus.TimeoutCount,
-		ClockOffsetSeconds:      r.Peers.EstimateWorstClockOffset().Seconds(),
+		ClockOffsetSeconds:      r.Peers.Clock.EstimateWorstClockOffset().Seconds(),
 		MempoolTransactionCount: r.Pool.Len(),
 		PendingEvidenceCount:    len(r.Enforcer.Pending().Evidence),
 	}
@@ -53,7 +53,7 @@ func (n *node) publishReport() {
 	if proven := r.Syncer.GetProvenHeader(); proven != nil {
 		provenHeight = proven.Height
 	}
-	status.IsBehind = isLagging(registry.Height, provenHeight, registry.Set, r.Peers.GetClaimedHeight)
+	status.IsBehind = isLagging(registry.Height, provenHeight, registry.Set, r.Peers.Claims.GetClaimedHeight)
 	if r.Forks.IsHalted() {
 		status.DisputedHeight, status.MayHaveLowerFork = r.Forks.Report().FindDisputedHeight(), r.Forks.MayHaveLowerFork()
 	} else {
@@ -129,7 +129,7 @@ func (n *node) listMissingValidators(state *consensus.Report) []types.NodeID {
 		return state.MissingReplies
 	}
 	table := n.replica.Peers
-	return slices.DeleteFunc(slices.Clone(table.ListByStake()), table.ListValidators(peers.Behind).Has)
+	return slices.DeleteFunc(slices.Clone(table.ListByStake()), table.Detector.ListValidators(peers.Behind).Has)
 }
 
 func (n *node) countMissedVote(finalized *ledger.Finalized) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
@@ -46,7 +47,7 @@ type forkSuspicion struct {
 	path string
 }
 
-// haltObserver is the part of peers.Table that a forkSuspicion reads.
+// haltObserver is the part of peers.Halts and peers.Detector that a forkSuspicion reads.
 type haltObserver interface {
 	HasHaltedPeer() bool
 	HasSuspectingPeer() bool
@@ -104,10 +105,14 @@ func (s *forkSuspicion) updateHeight(table haltObserver, nextHeight uint64, tipT
 
 func (n *node) updateSuspicion(nextHeight uint64) {
 	r := n.replica
-	if err := n.suspicion.updateHeight(r.Peers, nextHeight, n.home.Genesis.SlotEnd(r.Chain.Finality().Header.Slot), r.Context.Now()); err != nil {
+	observer := struct {
+		*peers.Halts
+		*peers.Detector
+	}{r.Peers.Halts, r.Peers.Detector}
+	if err := n.suspicion.updateHeight(observer, nextHeight, n.home.Genesis.SlotEnd(r.Chain.Finality().Header.Slot), r.Context.Now()); err != nil {
 		n.options.Logger.Warn("cannot record whether a fork is suspected", "error", err)
 	}
-	r.Peers.SetForkSuspected(n.GetSuspectedHeight() != 0)
+	r.Peers.Halts.SetForkSuspected(n.GetSuspectedHeight() != 0)
 }
 
 // GetSuspectedHeight implements api.Node.

@@ -16,7 +16,7 @@ const oldestNodeCount = 4
 // after each view change and Config.OnDemand, and at least twice per slot.
 func (r *Replica) BuildDialPlan() wire.DialPlan {
 	demand := r.Peers.Demand
-	plan := wire.DialPlan{Urgent: r.Consensus.RequestLeaders(), Silent: r.Peers.ListSilent()}
+	plan := wire.DialPlan{Urgent: r.Consensus.RequestLeaders(), Silent: r.Peers.Probes.ListSilent()}
 	nodes, _ := r.Trust.ListNodes()
 	for _, node := range nodes[:min(len(nodes), oldestNodeCount)] {
 		if node.ID < types.FirstObserverID {
@@ -31,7 +31,7 @@ func (r *Replica) BuildDialPlan() wire.DialPlan {
 		plan.Needed, plan.Surveyed = demand.ListNodes()
 	}
 	// The missing peers may have transport keys that only later blocks list.
-	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.IsSyncing() || !r.Peers.IsQuorumResponsive())
+	plan.NeedsSyncSources = !r.Forks.IsHalted() && (r.Peers.IsSyncing() || !r.Peers.Detector.IsQuorumResponsive())
 	return plan
 }
 
@@ -48,8 +48,8 @@ func (r *Replica) requestConnections() {
 			demand.Request(node.ID)
 		}
 	}
-	demand.Request(slices.Concat(r.Peers.ListHubs(), registry.ListActingArchiveNodes())...)
-	demand.Request(slices.Concat(r.Peers.ListNeededLandmarks(), r.Pool.ListNeededDisseminators())...)
+	demand.Request(slices.Concat(r.Peers.Coverage.ListHubs(), registry.ListActingArchiveNodes())...)
+	demand.Request(slices.Concat(r.Peers.Sites.ListNeededLandmarks(), r.Pool.ListNeededDisseminators())...)
 	byStake, count := r.Peers.ListByStake(), r.advanceWidening()
 	if demand.Survey(byStake[:min(count, len(byStake))]...); count > len(byStake) {
 		for _, node := range registry.Nodes() {

@@ -28,6 +28,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/signer"
@@ -164,16 +165,17 @@ func (r *Replica) openChain() (err error) {
 	if r.Chain, err = chain.Open(r.Context, r.Store, r.Ledger, r.handleChainChange); err != nil {
 		return err
 	}
-	transportKeys := peers.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey}
-	r.Peers = peers.NewTable(r.Context, r.config.InstanceID, transportKeys)
-	r.Resolver = resolver.New(r.Context, r.Peers, func() bool { return r.Pool.Quota.IsSaturated() })
+	transportKeys := relay.Keys{Own: r.config.TransportKey, FindPublicKey: r.findTransportKey}
+	r.Peers = peers.NewTable(r.Context, r.config.InstanceID)
+	relay.AttachRouter(r.Context, r.Peers, transportKeys)
+	r.Resolver = resolver.New(r.Context, resolver.NewPeers(r.Peers), func() bool { return r.Pool.Quota.IsSaturated() })
 	r.frontier = frontier.Start(frontier.Dependencies{
 		Context: r.Context, Resolver: r.Resolver, Chain: r.Chain, Prover: r.Prover, ListPeers: r.Peers.ListConnected,
 	})
 	repairer := broadcast.NewRepairer(broadcast.New(r.Context, r.Peers, r.config.TransportKey), r.Resolver)
 	var batches *batchpool.Pool
 	r.bodies = blockbody.New(r.Context, blockbody.Dependencies{
-		Resolver: r.Resolver, Peers: r.Peers, Chain: r.Chain, Store: r.Store,
+		Resolver: r.Resolver, Peers: blockbody.NewPeers(r.Peers), Chain: r.Chain, Store: r.Store,
 		FindHeld: func(hashes []types.Hash) [][]byte { return batches.FindContents(hashes) },
 	})
 	batches = batchpool.New(r.Context, repairer, r.Chain.Registry(), r.bodies)
@@ -225,7 +227,9 @@ func (r *Replica) findTransportKey(validator types.NodeID) types.PublicKey {
 func (r *Replica) isBehindCheckpoint() bool { return r.Trust.FindCheckpointAhead() != nil }
 
 func (r *Replica) openSlashing() (err error) {
-	if r.Enforcer, err = enforcer.Open(r.Context, r.config.FS, r.joinPath(SlasherDirectory), r.Peers, r.Store, r.Chain.Registry()); err != nil {
+	directory := r.joinPath(SlasherDirectory)
+	r.Enforcer, err = enforcer.Open(r.Context, r.config.FS, directory, enforcer.NewPeers(r.Peers), r.Store, r.Chain.Registry())
+	if err != nil {
 		return err
 	}
 	r.closers = append(r.closers, r.Enforcer.Close)
@@ -241,8 +245,8 @@ func (r *Replica) openSlashing() (err error) {
 
 func (r *Replica) openSync() error {
 	r.Syncer = blocksync.New(r.Context, blocksync.Dependencies{
-		Chain: r.Chain, Peers: r.Peers, Store: r.Store, Ledger: r.Ledger, Prover: r.Prover, Resolver: r.Resolver,
-		Bodies: r.bodies, OnConflict: r.Forks.Investigate, FindCheckpointAhead: r.Trust.FindCheckpointAhead,
+		Chain: r.Chain, Peers: blocksync.NewPeers(r.Peers), Store: r.Store, Ledger: r.Ledger, Prover: r.Prover,
+		Resolver: r.Resolver, Bodies: r.bodies, OnConflict: r.Forks.Investigate, FindCheckpointAhead: r.Trust.FindCheckpointAhead,
 		Yield: r.config.Yield,
 	})
 	r.Chain.Subscribe(r.Syncer.HandleFinalized)
@@ -307,9 +311,9 @@ func (r *Replica) Start() {
 
 // handleTick is all the work that repeats once per slot.
 func (r *Replica) handleTick() {
-	r.Peers.ExpireConnections()
-	r.Peers.UpdateLandmark()
-	r.Peers.CheckClockStep()
+	r.Peers.Dials.ExpireConnections()
+	r.Peers.Sites.UpdateLandmark()
+	r.Peers.Clock.CheckClockStep()
 	r.Consensus.HandleTick()
 	r.Syncer.HandleTick()
 	r.bodies.ExpireBatches()

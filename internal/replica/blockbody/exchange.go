@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/compression"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -20,6 +21,15 @@ type Peers interface {
 	ListConnected() []wire.Peer
 	IsSameSite(node types.NodeID) bool
 	IsSilent(node types.NodeID) bool
+}
+
+// NewPeers returns the components of table that implement Peers.
+func NewPeers(table *peers.Table) Peers {
+	return struct {
+		*peers.Table
+		*peers.Sites
+		*peers.Probes
+	}{table, table.Sites, table.Probes}
 }
 
 // Chain has the blocks that are in memory.

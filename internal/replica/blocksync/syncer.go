@@ -38,6 +38,15 @@ type Peers interface {
 	FindDelivery(peer wire.Peer) *peers.Delivery
 }
 
+// NewPeers returns the components of table that implement Peers.
+func NewPeers(table *peers.Table) Peers {
+	return struct {
+		*peers.Table
+		*peers.Claims
+		*peers.Deliveries
+	}{table, table.Claims, table.Deliveries}
+}
+
 // Ledger is the state that snapshots hold.
 type Ledger interface {
 	Snapshot() *ledger.Snapshot

@@ -36,7 +36,7 @@ func (c *collection) listCollectors(proposal *protocol.Proposal) (collectors []w
 	}
 	c.Peers.Demand.Request(proposal.Collectors...)
 	for _, node := range append([]types.NodeID{proposal.Leader}, proposal.Collectors...) {
-		peer, isReachable := c.Peers.FindReachable(node)
+		peer, isReachable := c.Peers.Routes.FindReachable(node)
 		if c.Peers.IsSelf(node) {
 			peer, isReachable = c.Peers.SelfPeer(), true
 		}
@@ -134,7 +134,7 @@ func (c *collection) finishJob(job *collector.Job) {
 		status.TimedOut = result.TimedOut
 		c.pending.addMessage(&pendingMessage{sender: c.Peers.SelfPeer()}, &pendingProof{timedOut: result.TimedOut})
 		c.Peers.Broadcast(wire.KindStatus, codec.Encode(&status))
-		c.announcedView, c.announcedUntil = c.turn.View+1, c.ctx.Elapsed()+2*c.Peers.TypicalRoundTrip()
+		c.announcedView, c.announcedUntil = c.turn.View+1, c.ctx.Elapsed()+2*c.Peers.Timing.TypicalRoundTrip()
 	}
 }
 
@@ -144,7 +144,7 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 		c.ctx.After(c.ctx.Tuning().Views.DeferralDelay+c.ctx.Tuning().Views.LateVoteWindow, func() {
 			c.runJobs(c.tallies.CloseView(proof.LastLink()))
 			// A collector serves its own site first, because the others have collectors of their own.
-			c.Peers.ProbeUnmeasured()
+			c.Peers.Probes.ProbeUnmeasured()
 		})
 	}
 	if !c.Chain.HasExecutedBlock(proof.Header.Hash()) || proof.Header.Era() != c.turn.View.Era() {
@@ -181,7 +181,7 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 	case link.IsFinalizing():
 		askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 	default:
-		askThrough(c.countPromptVoters(set, byStake, c.Peers.ListValidators(peers.Healthy)))
+		askThrough(c.countPromptVoters(set, byStake, c.Peers.Detector.ListValidators(peers.Healthy)))
 		c.ctx.After(c.ctx.Tuning().Views.ApprovalGracePeriod, func() {
 			askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 		})
@@ -208,7 +208,7 @@ func (c *collection) needsLateVotes(permitted *protocol.Proof) bool {
 // quorum's votes, so it then waits until view has ended or deadline has passed.
 func (c *collection) deferRequests(view types.View, deadline time.Duration, sendRequests func()) {
 	c.ctx.After(c.ctx.Tuning().Views.DeferralDelay, func() {
-		if c.turn.View == view && c.ctx.Elapsed() < deadline && c.Peers.IsCongested() {
+		if c.turn.View == view && c.ctx.Elapsed() < deadline && c.Peers.Timing.IsCongested() {
 			c.deferRequests(view, deadline, sendRequests)
 		} else {
 			sendRequests()

@@ -30,7 +30,7 @@ func (e *Engine) RequestLeaders() (urgent types.Bitmap) {
 		demand.Request(e.listLeaders(view+types.View(values.UrgentViewCount), spreadCount)...)
 		demand.Request(e.listLeaders(types.FirstView(view.Era()+2)+1, values.UrgentViewCount/2)...)
 		// Any block can change who is absent (rule 5), and so the leader of the very next view.
-		if silent := e.Peers.ListSilentVoters(); len(silent) > 0 {
+		if silent := e.Peers.Coverage.ListSilentVoters(); len(silent) > 0 {
 			for offset := range types.View(values.UrgentViewCount) {
 				demand.Request(e.turn.ListPossibleLeaders(view+offset, silent)...)
 			}

@@ -131,9 +131,9 @@ func (c *core) sendStatus(peer wire.Peer) {
 	}
 	last, now := c.sentStatuses[peer.Node], c.ctx.Elapsed()
 	next := sentStatus{peer: peer, view: c.status.GetView(), round: c.status.GetHighestRound(), sentAt: last.sentAt}
-	if c.Peers.IsAnsweringLate(peer.Node) {
+	if c.Peers.Probes.IsAnsweringLate(peer.Node) {
 		isRecent := now < last.sentAt+c.ctx.Tuning().Views.StallDuration
-		if next == last && isRecent && !c.Peers.HasAnsweredSince(peer.Node, last.sentAt) {
+		if next == last && isRecent && !c.Peers.Probes.HasAnsweredSince(peer.Node, last.sentAt) {
 			return
 		}
 		next.sentAt = now
@@ -172,7 +172,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	e := &Engine{
 		core:          shared,
 		voter:         safety.NewVoter(),
-		pacemaker:     pacemaker.New(&ctx.Tuning().Views, shared.Peers),
+		pacemaker:     pacemaker.New(&ctx.Tuning().Views, pacemaker.NewDetector(shared.Peers)),
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
@@ -219,7 +219,7 @@ func (e *Engine) HandleTick() {
 	if e.pacemaker.IsStreaming(e.ctx.Elapsed()) {
 		leaders = leaders[1:] // The current leader is alive, and has enough messages to answer.
 	}
-	e.Peers.Probe(leaders...)
+	e.Peers.Probes.Probe(leaders...)
 	e.subscriptions.exchangeStatus()
 	if e.isFenced() && e.Peers.Role() != peers.RoleHalted {
 		e.incarnation.handleTick()
@@ -344,7 +344,7 @@ func (e *Engine) checkSenderInstance(sender wire.Peer, accept func()) {
 	if e.version4 != nil {
 		e.version4.CheckSender(sender, 0, accept)
 	} else {
-		e.Peers.CheckInstance(sender, accept, func() {})
+		e.Peers.Pairs.CheckInstance(sender, accept, func() {})
 	}
 }
 

@@ -18,9 +18,9 @@ func (e *Engine) fillFencingReport(report *Report) {
 	if state.StoreErr != nil {
 		report.Fencing.StoreError = state.StoreErr.Error()
 	}
-	observed, isStalled := e.Peers.ListObserved(), e.pacemaker.IsStalled(e.ctx.Elapsed())
+	observed, isStalled := e.Peers.Coverage.ListObserved(), e.pacemaker.IsStalled(e.ctx.Elapsed())
 	e.incarnation.estimateCensus().FillReport(&report.Fencing, observed)
-	if !isStalled && e.Peers.HasRecentTip() && len(observed) < len(e.Peers.ListByStake()) {
+	if !isStalled && e.Peers.Coverage.HasRecentTip() && len(observed) < len(e.Peers.ListByStake()) {
 		report.Fencing.Wait = nil // An estimate alone shows no wait.
 	}
 	switch {
@@ -37,7 +37,7 @@ func (e *Engine) fillFencingReport(report *Report) {
 		report.WaitingReason, report.MissingReplies = e.describeCandidacy(), []types.NodeID{}
 	}
 	// A validator can claim to be present and not approve, so a stall suffices.
-	isConfirmationUseful := report.Fencing.Wait != nil || (isStalled && e.Peers.IsQuorumVoting())
+	isConfirmationUseful := report.Fencing.Wait != nil || (isStalled && e.Peers.Detector.IsQuorumVoting())
 	report.CanConfirmDisk = isConfirmationUseful && e.checkConfirmable() == nil
 }
 
@@ -61,14 +61,14 @@ func (e *Engine) describeCatchUp() (reason string, missing []types.NodeID) {
 	set, height := e.tip.Set, e.status.GetHeight()
 	missing = []types.NodeID{}
 	var reached types.Bitmap
-	for _, node := range e.Peers.ListObserved() {
-		if _, isReachable := e.Peers.FindInstance(node); isReachable || e.Peers.IsSelf(node) {
+	for _, node := range e.Peers.Coverage.ListObserved() {
+		if _, isReachable := e.Peers.Pairs.FindInstance(node); isReachable || e.Peers.IsSelf(node) {
 			reached.Add(node)
 		} else {
 			missing = append(missing, node)
 		}
 	}
-	switch stake := e.Peers.EstimateStake(reached); {
+	switch stake := e.Peers.Coverage.EstimateStake(reached); {
 	case e.storage.getStoredHeight() > 0:
 		return e.describeStoredHeight(), missing
 	case e.getProvenHeight() > 0:
@@ -77,7 +77,7 @@ func (e *Engine) describeCatchUp() (reason string, missing []types.NodeID) {
 		return fmt.Sprintf("recovery needs the heights of two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(stake, set), selectNamed(missing)), missing
 	}
-	return fmt.Sprintf("recovery needs the blocks of its peers, which claim height %d; the node has height %d", e.Peers.FindMaxHeight(), height), missing
+	return fmt.Sprintf("recovery needs the blocks of its peers, which claim height %d; the node has height %d", e.Peers.Claims.FindMaxHeight(), height), missing
 }
 
 func (e *Engine) describeCandidacy() string {

@@ -51,9 +51,9 @@ type incarnation struct {
 }
 
 func newIncarnation(shared *core, storage *storage) *incarnation {
-	i := &incarnation{core: shared, storage: storage, roster: fencing.NewRoster(shared.Peers)}
+	i := &incarnation{core: shared, storage: storage, roster: fencing.NewRoster(fencing.NewConnections(shared.Peers))}
 	i.notice.StartTime = uint64(shared.ctx.Now().UnixNano())
-	shared.Peers.SetListener(i)
+	shared.Peers.Pairs.SetListener(i)
 	return i
 }
 
@@ -118,7 +118,7 @@ func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
 		return
 	}
 	i.roster.AddNotice(sender, notice)
-	i.Peers.SortInstances(sender.Node)
+	i.Peers.Pairs.SortInstances(sender.Node)
 	i.checkPair(sender.Node)
 	i.censusExpiresAt = min(i.censusExpiresAt, i.ctx.Elapsed()+i.ctx.Tuning().Fencing.CensusLifetime)
 	if i.Peers.IsSelf(sender.Node) {
@@ -128,15 +128,15 @@ func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
 
 // checkPair disconnects a silent instance of node that hides one which wants to sign.
 func (i *incarnation) checkPair(node types.NodeID) {
-	instances := i.Peers.ListInstances(node)
+	instances := i.Peers.Pairs.ListInstances(node)
 	if len(instances) > 1 && slices.ContainsFunc(instances[1:], func(other peers.Instance) bool { return other.Role != peers.RoleStandby }) {
-		i.Peers.CheckPair(node)
+		i.Peers.Pairs.CheckPair(node)
 	}
 }
 
 // handleTick runs once per slot.
 func (i *incarnation) handleTick() {
-	for _, node := range i.Peers.ListPairs() {
+	for _, node := range i.Peers.Pairs.ListPairs() {
 		i.checkPair(node)
 	}
 	i.resolveSharedID()
@@ -147,7 +147,7 @@ func (i *incarnation) handleTick() {
 // machine's memory, have a store each, so that both swaps succeed.
 func (i *incarnation) resolveSharedID() {
 	const swapCountBeforeNewID = 2
-	self, instances := i.Peers.SelfPeer(), i.Peers.ListInstances(i.Peers.SelfPeer().Node)
+	self, instances := i.Peers.SelfPeer(), i.Peers.Pairs.ListInstances(i.Peers.SelfPeer().Node)
 	index := slices.IndexFunc(instances, func(instance peers.Instance) bool {
 		notice := i.roster.Describe(instance).Notice
 		return notice != nil && notice.ID == i.signerState.ID
@@ -168,8 +168,8 @@ func (i *incarnation) resolveSharedID() {
 // handleTip runs for each new tip. A registration changes which instance of its key is preferred.
 func (i *incarnation) handleTip() {
 	i.censusExpiresAt = 0
-	for _, node := range i.Peers.ListPairs() {
-		i.Peers.SortInstances(node)
+	for _, node := range i.Peers.Pairs.ListPairs() {
+		i.Peers.Pairs.SortInstances(node)
 	}
 }
 
@@ -180,7 +180,7 @@ func (i *incarnation) enterView() {
 		return
 	}
 	for view := i.turn.View; view < i.turn.View+leaderCount; view++ {
-		if leader, isReachable := i.Peers.FindReachable(i.turn.FindLeader(view)); isReachable && !i.Peers.IsConnected(leader) {
+		if leader, isReachable := i.Peers.Routes.FindReachable(i.turn.FindLeader(view)); isReachable && !i.Peers.IsConnected(leader) {
 			i.Peers.Send(leader, wire.KindIncarnation, codec.Encode(&i.notice))
 		}
 	}
@@ -252,23 +252,23 @@ func (i *incarnation) readClaims() fencing.Claims {
 	var unreachable []types.NodeID
 	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
 	for _, validator := range set.Validators() {
-		switch instance, isReachable := i.Peers.FindInstance(validator.Index); {
+		switch instance, isReachable := i.Peers.Pairs.FindInstance(validator.Index); {
 		case isReachable && instance.HasStated && instance.Height <= height, !isReachable && i.Peers.IsSelf(validator.Index),
 			isReachable && !instance.HasStated && i.Peers.IsSelf(validator.Index):
 			stated.Add(validator.Index)
 		case isReachable && instance.Height > height+i.ctx.Tuning().Fencing.MaxLagBlocks:
 			ahead.Add(validator.Index)
-		case !isReachable && i.Peers.IsObserved(validator.Index):
+		case !isReachable && i.Peers.Coverage.IsObserved(validator.Index):
 			unreachable = append(unreachable, validator.Index)
 		}
 	}
 	claims := fencing.Claims{
-		Stake: set.SumStake(stated), EstimatedStake: i.Peers.EstimateStake(stated), Set: set,
-		EstimatedAheadStake: i.Peers.EstimateStake(ahead), MaxHeight: i.Peers.FindMaxHeight(),
+		Stake: set.SumStake(stated), EstimatedStake: i.Peers.Coverage.EstimateStake(stated), Set: set,
+		EstimatedAheadStake: i.Peers.Coverage.EstimateStake(ahead), MaxHeight: i.Peers.Claims.FindMaxHeight(),
 	}
 	if len(unreachable) > 0 && !claims.IsQuorumLikely() && now >= max(i.searchAt, i.ctx.Slot) {
 		i.searchAt = now + i.ctx.Tuning().Fencing.SubscriptionInterval
-		i.Peers.SearchRoutes(unreachable)
+		i.Peers.Routes.SearchRoutes(unreachable)
 	}
 	return claims
 }
@@ -277,13 +277,13 @@ func (i *incarnation) readClaims() fencing.Claims {
 func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64) (mustYield bool) {
 	now, values := i.ctx.Elapsed(), &i.ctx.Tuning().Fencing
 	if !i.IsRegistered() {
-		i.Peers.ProbeOwnInstances()
+		i.Peers.Pairs.ProbeOwnInstances()
 	}
 	var others []fencing.Process
-	for _, instance := range i.Peers.ListInstances(self.Peer.Node) {
+	for _, instance := range i.Peers.Pairs.ListInstances(self.Peer.Node) {
 		others = append(others, i.roster.Describe(instance))
 	}
-	hasQuorum := len(others) == 0 || i.Peers.IsQuorumResponsive() || i.Peers.IsQuorumVoting()
+	hasQuorum := len(others) == 0 || i.Peers.Detector.IsQuorumResponsive() || i.Peers.Detector.IsQuorumVoting()
 	if len(others) == 0 || (hasQuorum && i.catchUp.IsDone && provenHeight <= i.status.GetHeight()+values.MaxLagBlocks) {
 		i.ableAt = now
 	}
@@ -369,7 +369,7 @@ func (i *incarnation) isOmitted() bool {
 // estimateCensus extends a recent census to the validators that the process does not observe.
 func (i *incarnation) estimateCensus() *fencing.Census {
 	if census := i.getCensus(); i.estimate == nil {
-		i.estimate = census.Extrapolate(i.Peers)
+		i.estimate = census.Extrapolate(i.Peers.Coverage)
 	}
 	return i.estimate
 }

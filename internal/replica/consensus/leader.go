@@ -53,7 +53,7 @@ func (l *leader) enterView() {
 	l.state = &leaderState{enteredAt: l.ctx.Elapsed()}
 	if l.followsTimeouts() && l.Peers.IsSelf(l.turn.Leader) {
 		roundDelay := l.ctx.Tuning().Views.RoundDelay
-		l.state.permitsDueAt = l.state.enteredAt + min(roundDelay/8+3*l.Peers.TypicalRoundTrip()/2, roundDelay)
+		l.state.permitsDueAt = l.state.enteredAt + min(roundDelay/8+3*l.Peers.Timing.TypicalRoundTrip()/2, roundDelay)
 	}
 }
 
@@ -115,7 +115,7 @@ func (l *leader) chooseKind(census *fencing.Census, failedViewCount int) bool {
 		l.state.kind = kind
 	} else if !l.state.hasProbed {
 		l.state.hasProbed = true
-		l.Peers.ProbeValidators() // An answer ends the silence of a validator whose probe was lost.
+		l.Peers.Probes.ProbeValidators() // An answer ends the silence of a validator whose probe was lost.
 	}
 	return isPossible
 }
@@ -167,7 +167,7 @@ func (l *leader) sendProposal() *verified.Proposal {
 	proposal := l.state.sealed
 	l.state.sealed = nil
 	proposal.View, proposal.Leader = l.turn.View, l.turn.Leader
-	proposal.Collectors = l.Peers.ListRemoteSites(protocol.MaxCollectors)
+	proposal.Collectors = l.Peers.Sites.ListRemoteSites(protocol.MaxCollectors)
 	proposal.Signature = l.TransportKey.SignMessage(proposal.BuildSignedMessage(l.ctx.GenesisHash))
 	checked, err := l.newVerifier().VerifyProposal(proposal)
 	assert.That(err == nil, "the own proposal is invalid: %v", err)

@@ -77,7 +77,7 @@ func (q *pendingProofs) handleStatus(sender wire.Peer, status *protocol.Status) 
 
 // addStatus adopts all of a peer's proofs. Unless content is nil, advance returns it afterwards.
 func (q *pendingProofs) addStatus(sender wire.Peer, status *protocol.Status, content any) {
-	q.Peers.SetHeight(sender, status.Finality.Header.Height)
+	q.Peers.Claims.SetHeight(sender, status.Finality.Header.Height)
 	q.ObserveFinality(sender, &status.Finality.Justification)
 	var parts []*pendingProof
 	for _, proof := range []*protocol.Proof{&status.Finality, status.Certified, status.Permitted} {
@@ -277,7 +277,7 @@ func (q *pendingProofs) isRetryDue(p *pendingProof) bool {
 func (q *pendingProofs) fetchBlock(p *pendingProof) {
 	// A node that is behind syncs first, since it could not execute the block yet.
 	source := p.message.sender
-	if height := cmp.Or(p.getFinalizedHeight(), q.Peers.GetHeight(source)); height > q.status.GetHeight() {
+	if height := cmp.Or(p.getFinalizedHeight(), q.Peers.Claims.GetHeight(source)); height > q.status.GetHeight() {
 		q.RequestSync(source, height)
 		return
 	}

@@ -39,7 +39,7 @@ func (e *Engine) BuildReport() Report {
 	set := e.turn.Set
 	report := Report{
 		Role: e.Peers.Role(), View: e.turn.View, Leader: e.turn.Leader, TotalStake: set.TotalStake(), TimeoutCount: e.pacemaker.CountTimeouts(),
-		DuplicatedStake: set.SumStake(e.Peers.ListDuplicated()),
+		DuplicatedStake: set.SumStake(e.Peers.Pairs.ListDuplicated()),
 	}
 	if e.version4 == nil {
 		e.fillFencingReport(&report)
@@ -66,15 +66,15 @@ func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
 
 func (e *Engine) describeStoredHeight() string {
 	return fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
-		e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.FindMaxHeight())
+		e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.Claims.FindMaxHeight())
 }
 
 func (e *Engine) describeStall() string {
 	if provenHeight := e.getProvenHeight(); provenHeight > 0 {
 		return fmt.Sprintf("block %d is final, but the node has height %d; it waits for a peer that has the block", provenHeight, e.status.GetHeight())
 	}
-	set, live := e.turn.Set, e.Peers.ListValidators(peers.Behind)
-	if liveStake := e.Peers.EstimateStake(e.Peers.ListVoting()); !set.IsQuorum(liveStake) {
+	set, live := e.turn.Set, e.Peers.Detector.ListValidators(peers.Behind)
+	if liveStake := e.Peers.Coverage.EstimateStake(e.Peers.Detector.ListVoting()); !set.IsQuorum(liveStake) {
 		missing := slices.DeleteFunc(slices.Clone(e.Peers.ListByStake()), live.Has)
 		return fmt.Sprintf("finality needs two thirds of the stake, and %s is connected; largest missing: %v",
 			formatShare(liveStake, set), missing[:min(len(missing), maxNamedValidators)])

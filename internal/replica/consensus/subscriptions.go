@@ -32,7 +32,7 @@ type subscriber struct {
 // exchangeStatus runs once per slot. It spreads finality proofs across a healed
 // partition (rule 25), and keeps a node that does not vote subscribed.
 func (s *subscriptions) exchangeStatus() {
-	for _, peer := range s.Peers.SampleLive(1) {
+	for _, peer := range s.Peers.Detector.SampleLive(1) {
 		s.sendStatus(peer)
 	}
 	if role := s.Peers.Role(); role == peers.RoleObserver || role == peers.RoleStandby {
@@ -50,7 +50,7 @@ func (s *subscriptions) requestProofs() {
 
 func (s *subscriptions) subscribeToPeers(peerCount int) {
 	payload := codec.Encode(&protocol.Subscription{View: s.turn.View})
-	for _, peer := range s.Peers.SampleLive(peerCount) {
+	for _, peer := range s.Peers.Detector.SampleLive(peerCount) {
 		s.ctx.Send(peer, wire.KindSubscribe, payload)
 	}
 }

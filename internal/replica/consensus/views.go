@@ -31,7 +31,7 @@ func (e *Engine) HandleStreamFailure(view types.View, err error) {
 func (e *Engine) HandlePrologue(sender wire.Peer, prologue *chain.Prologue) {
 	// The leader signed the prologue, so it answers for the proof, not the relay.
 	leader := e.turn.FindLeader(prologue.View)
-	origin, isReachable := e.Peers.FindReachable(leader)
+	origin, isReachable := e.Peers.Routes.FindReachable(leader)
 	if sender.Node == leader {
 		origin = sender
 	} else if !isReachable {
@@ -64,7 +64,7 @@ func (e *Engine) advancePacemaker() {
 		Lag:                e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
-	e.Peers.Probe(actions.Probes...)
+	e.Peers.Probes.Probe(actions.Probes...)
 	if actions.Sign {
 		e.ctx.Logger.Debug("timed out", "view", view, "leader", e.turn.Leader, "reason", e.pacemaker.DescribeTimeout())
 		e.storage.storeAndSign(signer.Request{Timeout: view}, func(response signer.Response, _ *protocol.Status) {
@@ -86,7 +86,7 @@ func (c *core) followsTimeouts() bool {
 // sendHeldPermit runs on entering a view. Faulty validators may have shown the permit only to this
 // validator, after its timeout. It would then refuse the leader's source (rule 8).
 func (e *Engine) sendHeldPermit() {
-	if leader, isReachable := e.Peers.FindReachable(e.turn.Leader); isReachable && e.followsTimeouts() && e.status.Content().Permitted != nil {
+	if leader, isReachable := e.Peers.Routes.FindReachable(e.turn.Leader); isReachable && e.followsTimeouts() && e.status.Content().Permitted != nil {
 		e.sendStatus(leader)
 	}
 }

@@ -154,7 +154,7 @@ func (e *Engine) finishPermit(resolved *pendingMessage, permitted *protocol.Proo
 // sendPermitToLeader acts if the current view's link still has no certificate. A faulty
 // collector may have withheld its permit from the leader, which lacks the own approval.
 func (e *Engine) sendPermitToLeader(link types.Link) {
-	leader, isReachable := e.Peers.FindReachable(e.turn.Leader)
+	leader, isReachable := e.Peers.Routes.FindReachable(e.turn.Leader)
 	if isReachable && link.View() == e.turn.View && e.status.GetSourceRound() < link.Target.Round {
 		e.sendStatus(leader)
 	}

@@ -128,7 +128,7 @@ func (c *collection) askSource(asked *source) {
 		hedgeDelay = c.ctx.Slot / 2
 		c.attestLocally(asked, &sent)
 	} else {
-		c.Peers.AfterDial(asked.node, func() {
+		c.Peers.Dials.AfterDial(asked.node, func() {
 			if c.done != nil {
 				c.fetchAttestation(asked, &sent)
 			}
@@ -186,7 +186,7 @@ func (k *Keeper) listInstances(node types.NodeID) []wire.Peer {
 	if peer, isConnected := k.Peers.FindPreferred(node); isConnected {
 		return []wire.Peer{peer}
 	}
-	if peer, isReachable := k.Peers.FindReachable(node); isReachable && k.Peers.HasWorkingPath(node, wire.KindAttestationRequest) {
+	if peer, isReachable := k.Peers.Routes.FindReachable(node); isReachable && k.Peers.Routes.HasWorkingPath(node, wire.KindAttestationRequest) {
 		return []wire.Peer{peer}
 	}
 	return nil

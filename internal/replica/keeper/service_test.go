@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
@@ -52,15 +53,12 @@ func newTestChain(version uint32) *testchain.Chain {
 func newTestKeeper(chain *testchain.Chain, self types.NodeID, ids fixedIDs) *Keeper {
 	node := looptest.NewNetwork(1, chain.Genesis, chain.Scheme).AddNode(self)
 	node.Context.IDs = ids
-	table := peers.NewTable(
-		node.Context,
-		node.Peer.Instance,
-		peers.Keys{Own: chain.TransportKeys[self], FindPublicKey: chain.FindTransportKey},
-	)
+	table := peers.NewTable(node.Context, node.Peer.Instance)
+	relay.AttachRouter(node.Context, table, relay.Keys{Own: chain.TransportKeys[self], FindPublicKey: chain.FindTransportKey})
 	table.SetSelf(self)
 	return New(node.Context, Dependencies{
 		Chain: testchain.Tip{Chain: chain}, Peers: table, TransportKey: chain.TransportKeys[self],
-		Resolver: resolver.New(node.Context, table, func() bool { return false }),
+		Resolver: resolver.New(node.Context, resolver.NewPeers(table), func() bool { return false }),
 	})
 }
 

@@ -48,9 +48,9 @@ func (k *Keeper) countReceivedBytes(node types.NodeID) uint64 {
 // of one that is only late would make it count as down.
 func (k *Keeper) probeIfSilent(node types.NodeID, receivedBytes uint64) {
 	now := k.ctx.Elapsed()
-	if now >= k.nextProbeAt[node] && k.countReceivedBytes(node) <= receivedBytes && !k.Peers.IsCongested() {
+	if now >= k.nextProbeAt[node] && k.countReceivedBytes(node) <= receivedBytes && !k.Peers.Timing.IsCongested() {
 		k.nextProbeAt[node] = now + k.ctx.Tuning().Peers.Relays.PathProbeInterval
-		k.Peers.Probe(node)
+		k.Peers.Probes.Probe(node)
 	}
 }
 
@@ -68,7 +68,7 @@ func (k *Keeper) requestMemberNodes(nodes []types.NodeID) {
 
 // isUsable reports whether node is expected to attest in time.
 func (k *Keeper) isUsable(node types.NodeID) bool {
-	isReachable := k.Peers.IsSelf(node) || (k.Peers.HasWorkingPath(node, wire.KindAttestationRequest) && !k.ctx.IsBlocked(node))
+	isReachable := k.Peers.IsSelf(node) || (k.Peers.Routes.HasWorkingPath(node, wire.KindAttestationRequest) && !k.ctx.IsBlocked(node))
 	return isReachable && k.ctx.Elapsed() >= k.suspendedUntil[node]
 }
 
@@ -82,7 +82,7 @@ func (k *Keeper) sortSources(nodes []types.NodeID) []types.NodeID {
 		if k.Peers.IsSelf(node) {
 			return -1
 		}
-		return k.Peers.EstimateLatency(node) / k.ctx.Tuning().Batches.PublishMargin
+		return k.Peers.Timing.EstimateLatency(node) / k.ctx.Tuning().Batches.PublishMargin
 	}
 	slices.SortStableFunc(
 		nodes,
@@ -119,10 +119,10 @@ func (k *Keeper) EstimateDelay() time.Duration {
 	if k.ctx.Elapsed() >= k.usesPeersUntil {
 		return 0
 	}
-	return k.Peers.TypicalRoundTrip() + k.ctx.Tuning().Batches.PublishMargin/2
+	return k.Peers.Timing.TypicalRoundTrip() + k.ctx.Tuning().Batches.PublishMargin/2
 }
 
 // GetHedgeDelay returns how late a peer's response is when other keepers are asked too.
 func (k *Keeper) GetHedgeDelay() time.Duration {
-	return k.ctx.Tuning().Batches.ProcessingDelay + 2*k.Peers.TypicalRoundTrip()
+	return k.ctx.Tuning().Batches.ProcessingDelay + 2*k.Peers.Timing.TypicalRoundTrip()
 }

@@ -91,7 +91,7 @@ type IDIndex interface {
 	ledger.IDHistory
 }
 
-// Relays is the part of the peer table that reaches a peer whose direct path is down.
+// Relays reaches a peer whose direct path is down.
 type Relays interface {
 	// NeedsRelay reports whether a message of kind to node would go through a relay.
 	NeedsRelay(node types.NodeID, kind wire.Kind) bool

@@ -73,7 +73,7 @@ func (p *Pool) selectBundleBytes(entries []*entry) int {
 	for _, next := range entries {
 		totalBytes += len(next.transaction.Bytes)
 	}
-	if p.peers.IsWideArea() {
+	if p.peers.Sites.IsWideArea() {
 		batchBytes = p.tuning.WideAreaBatchBytes
 	}
 	return max(min(totalBytes/maxUrgentBundles, batchBytes*15/16), p.tuning.BundleBytes)

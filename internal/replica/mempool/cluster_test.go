@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/internal/replica/keeper"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/tuning"
@@ -55,14 +56,15 @@ func newSeededCluster(seed uint64, editGenesis func(*types.Genesis)) *cluster {
 	c.turn.Schedule = schedule.New(chain.DrawSeed, chain.Ledger.Registry())
 	for _, validator := range c.turn.Set.Validators() {
 		n := &testNode{Node: c.AddNode(validator.Index), chain: chain}
-		n.table = peers.NewTable(n.Context, n.Peer.Instance, peers.Keys{
+		n.table = peers.NewTable(n.Context, n.Peer.Instance)
+		relay.AttachRouter(n.Context, n.table, relay.Keys{
 			Own: chain.TransportKeys[validator.Index], FindPublicKey: chain.FindTransportKey,
 		})
 		n.table.SetSelf(validator.Index)
 		n.table.SetFinalized(0, c.turn.Set)
 		n.table.SetRole(peers.RoleActive)
 		n.broadcaster = broadcast.New(n.Context, n.table, chain.TransportKeys[validator.Index])
-		fetches := resolver.New(n.Context, n.table, func() bool { return false })
+		fetches := resolver.New(n.Context, resolver.NewPeers(n.table), func() bool { return false })
 		n.batches = batchpool.New(n.Context, broadcast.NewRepairer(n.broadcaster, fetches), chain.Ledger.Registry(), nil)
 		n.Context.IDs = testchain.IDIndex{Chain: chain}
 		keepers := keeper.New(n.Context, keeper.Dependencies{

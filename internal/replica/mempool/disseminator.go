@@ -134,13 +134,13 @@ func (d *Disseminator) addQueuedBytes(sender types.NodeID, deltaBytes int) {
 
 // getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal.
 func (d *Disseminator) getTimeUntilDeadline() time.Duration {
-	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.EstimateLatency(d.turn.Leader) - d.tuning.PublishMargin
+	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.Timing.EstimateLatency(d.turn.Leader) - d.tuning.PublishMargin
 }
 
 // getUrgentDuration is for how long before the deadline the votes will wait for a batch.
 func (d *Disseminator) getUrgentDuration() time.Duration {
 	const bulkRoundTrips = 2
-	return d.tuning.ProcessingDelay + bulkRoundTrips*d.peers.TypicalPropagation()
+	return d.tuning.ProcessingDelay + bulkRoundTrips*d.peers.Timing.TypicalPropagation()
 }
 
 func (d *Disseminator) scheduleRound(maxDelay time.Duration) {
@@ -155,7 +155,7 @@ func (d *Disseminator) scheduleRound(maxDelay time.Duration) {
 
 func (d *Disseminator) startRound() {
 	minRoundBytes := d.tuning.MinRoundBytes
-	if d.peers.IsWideArea() {
+	if d.peers.Sites.IsWideArea() {
 		minRoundBytes = d.selectWideAreaBatchBytes() * 3 / 4 // There, bursts overflow the links' queues.
 	}
 	if d.isVerifying || d.queue.Len() == 0 || (!d.isDue && d.sizeBytes < minRoundBytes) {
@@ -228,7 +228,7 @@ func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadc
 	remaining := d.getTimeUntilDeadline()
 	isUrgent := remaining < d.getUrgentDuration() && remaining > -2*d.tuning.ProcessingDelay
 	isSmall := roundBytes <= d.tuning.BundleBytes && (isUrgent || d.ctx.LastBlockBytes < d.tuning.MinPeakBytes)
-	switch isWideArea := d.peers.IsWideArea(); {
+	switch isWideArea := d.peers.Sites.IsWideArea(); {
 	case isSmall, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
 		return d.tuning.BundleBytes, broadcast.ShapeShallow
 	case isWideArea:

@@ -98,9 +98,9 @@ func (p *Pool) scheduleForwarding() {
 	}
 	p.isolationMonitor.start()
 	margin, disseminator := p.tuning.ForwardMargin, p.selectDisseminator()
-	pathDelay := p.peers.EstimateLatency(disseminator)
+	pathDelay := p.peers.Timing.EstimateLatency(disseminator)
 	if disseminator != p.turn.Leader {
-		pathDelay += max(pathDelay, p.peers.EstimateLatency(p.turn.Leader))
+		pathDelay += max(pathDelay, p.peers.Timing.EstimateLatency(p.turn.Leader))
 	}
 	remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - margin
 	delay := p.getCollectionDelay(remaining)
@@ -138,7 +138,7 @@ func (p *Pool) getCollectionDelay(remaining time.Duration) time.Duration {
 	if remaining < 0 && remaining > -p.ctx.Slot/4 {
 		remaining += p.ctx.Slot // The next view has yet to start.
 	}
-	if p.peers.IsWideArea() {
+	if p.peers.Sites.IsWideArea() {
 		remaining = min(remaining, p.ctx.Slot) * 2 / 3
 	}
 	return max(min(remaining, p.ctx.Slot)/2, p.tuning.CollectionDelay)
@@ -150,7 +150,7 @@ func (p *Pool) isFirstFailover(added *Transaction) bool {
 	if p.turn.Schedule == nil || !p.turn.GetNextRules().HasKeepers {
 		return false
 	}
-	isFirst := p.peers.IsWideArea() && p.keepers.EstimateDelay() == 0
+	isFirst := p.peers.Sites.IsWideArea() && p.keepers.EstimateDelay() == 0
 	return isFirst && p.turn.Registry().NeedsKeeper(&added.RawTransaction) &&
 		!p.keepers.CanAttestLocally(added.MemberName)
 }
@@ -183,7 +183,7 @@ func (p *Pool) takeUnsent() *entry {
 func (p *Pool) forwardTransactions() {
 	// After a common restart, the backlog would delay the queries that the first block waits for.
 	isStalled := p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot)) > p.ctx.Tuning().Admission.MaxTipAge
-	if isStalled && p.peers.IsNetworkRecovering() {
+	if isStalled && p.peers.Claims.IsNetworkRecovering() {
 		p.sendTimer.RunBy(p.ctx.Elapsed() + p.tuning.CollectionDelay/2)
 		return
 	}

@@ -297,7 +297,7 @@ func TestBundleOfASilentDisseminatorIsInTheSameBlock(t *testing.T) {
 	}
 	c.Schedule(c.slot*2/3, func() { n.checkAdd(t, c.signTransfers(0, 60), nil) })
 	c.checkItemCounts(t, 60)
-	if n.table.IsSuspended(silent.Peer.Node, peers.DutyDisseminate) {
+	if n.table.Duties.IsSuspended(silent.Peer.Node, peers.DutyDisseminate) {
 		t.Error("the disseminator is suspended before its timeout")
 	}
 }

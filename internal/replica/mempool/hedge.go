@@ -13,7 +13,7 @@ func (p *Pool) hedgeBundles() {
 	var checked, silent types.Bitmap
 	for _, sent := range p.bundles {
 		node := sent.disseminator
-		if sent.isAcknowledged || checked.Has(node) || p.peers.IsSelf(node) || p.peers.IsCongested() {
+		if sent.isAcknowledged || checked.Has(node) || p.peers.IsSelf(node) || p.peers.Timing.IsCongested() {
 			continue
 		}
 		checked.Add(node)
@@ -25,9 +25,9 @@ func (p *Pool) hedgeBundles() {
 			p.hedgeTimer.RunBy(quietUntil)
 		case p.isSilent(node):
 			silent.Add(node)
-		case !p.peers.HasAnsweredSince(node, max(activeAt, sent.changedAt)):
-			p.peers.Probe(node)
-			p.hedgeTimer.RunBy(now + max(p.getSilenceLimit(node)-p.peers.GetSilence(node), delay/4))
+		case !p.peers.Probes.HasAnsweredSince(node, max(activeAt, sent.changedAt)):
+			p.peers.Probes.Probe(node)
+			p.hedgeTimer.RunBy(now + max(p.getSilenceLimit(node)-p.peers.Probes.GetSilence(node), delay/4))
 		}
 	}
 	if len(silent) > 0 && !silent.Has(p.selectDisseminator()) {
@@ -37,12 +37,12 @@ func (p *Pool) hedgeBundles() {
 
 // getSilenceLimit covers one retransmission.
 func (p *Pool) getSilenceLimit(disseminator types.NodeID) time.Duration {
-	return max(p.tuning.HedgeDelay, minHedgeSilence) + 4*p.peers.EstimateLatency(disseminator)
+	return max(p.tuning.HedgeDelay, minHedgeSilence) + 4*p.peers.Timing.EstimateLatency(disseminator)
 }
 
 // minHedgeSilence covers the pauses of a healthy process, and so does not depend on the slot.
 const minHedgeSilence = 125 * time.Millisecond
 
 func (p *Pool) isSilent(disseminator types.NodeID) bool {
-	return p.peers.GetSilence(disseminator) >= p.getSilenceLimit(disseminator) && !p.peers.IsCongested()
+	return p.peers.Probes.GetSilence(disseminator) >= p.getSilenceLimit(disseminator) && !p.peers.Timing.IsCongested()
 }

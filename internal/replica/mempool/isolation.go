@@ -31,7 +31,7 @@ type isolationMonitor struct {
 func (p *Pool) IsIsolated() bool { return p.isolationMonitor.isIsolated.Load() }
 
 func (m *isolationMonitor) start() {
-	if !m.isRunning && m.peers.IsWideArea() {
+	if !m.isRunning && m.peers.Sites.IsWideArea() {
 		m.isRunning = true
 		m.probeSample(1)
 	}
@@ -41,7 +41,7 @@ func (m *isolationMonitor) start() {
 func (m *isolationMonitor) probeSample(count int) {
 	remote := slices.DeleteFunc(slices.Clone(m.peers.ListByStake()), func(node types.NodeID) bool {
 		_, isConnected := m.peers.FindPreferred(node)
-		return !isConnected || m.peers.IsSameSite(node)
+		return !isConnected || m.peers.Sites.IsSameSite(node)
 	})
 	m.ctx.Random().Shuffle(len(remote), func(left, right int) {
 		remote[left], remote[right] = remote[right], remote[left]
@@ -50,15 +50,15 @@ func (m *isolationMonitor) probeSample(count int) {
 		remote[0], remote[index] = remote[index], remote[0]
 	}
 	sample := remote[:min(len(remote), count)]
-	m.peers.Probe(sample...)
-	timeout := m.ctx.Tuning().Batches.ProcessingDelay + 3*m.peers.TypicalRoundTrip()/2
+	m.peers.Probes.Probe(sample...)
+	timeout := m.ctx.Tuning().Batches.ProcessingDelay + 3*m.peers.Timing.TypicalRoundTrip()/2
 	m.ctx.After(timeout, func() {
 		isAnswered := slices.ContainsFunc(sample, m.hasAnswered)
 		if !isAnswered && count < isolationSampleCount {
 			m.probeSample(isolationSampleCount)
 			return
 		}
-		m.isIsolated.Store(!isAnswered && m.peers.IsWideArea() && !m.peers.IsCongested())
+		m.isIsolated.Store(!isAnswered && m.peers.Sites.IsWideArea() && !m.peers.Timing.IsCongested())
 		m.ctx.After(max(m.ctx.Slot/8, minIsolationInterval)-timeout, func() {
 			if m.isRunning = false; m.hasPending() || m.isIsolated.Load() {
 				m.start()
@@ -70,5 +70,5 @@ func (m *isolationMonitor) probeSample(count int) {
 
 func (m *isolationMonitor) hasAnswered(node types.NodeID) bool {
 	_, isConnected := m.peers.FindPreferred(node)
-	return isConnected && m.peers.GetSilence(node) == 0
+	return isConnected && m.peers.Probes.GetSilence(node) == 0
 }

@@ -39,7 +39,7 @@ func TestTransactionIsNotForwardedWhileItsKeyIsRevoked(t *testing.T) {
 		t.Errorf("the transaction took %d messages before its first block and %d after it, expected some and none", firstCount, messageCount-firstCount)
 	}
 	for _, other := range c.nodes {
-		if failureCount := n.table.CountFailures(other.Peer.Node, peers.DutyDisseminate); failureCount != 0 {
+		if failureCount := n.table.Duties.CountFailures(other.Peer.Node, peers.DutyDisseminate); failureCount != 0 {
 			t.Errorf("disseminator %d has %d failures, expected none", other.Peer.Node, failureCount)
 		}
 	}

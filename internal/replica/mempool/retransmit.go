@@ -24,7 +24,7 @@ func (p *Pool) computeTimeout(hasBacklog bool) time.Duration {
 
 // getAcknowledgmentDelay is the longest that a healthy disseminator takes.
 func (p *Pool) getAcknowledgmentDelay() time.Duration {
-	return getRoundInterval(p.ctx, p.batches) + p.tuning.ProcessingDelay + 2*p.peers.TypicalRoundTrip()
+	return getRoundInterval(p.ctx, p.batches) + p.tuning.ProcessingDelay + 2*p.peers.Timing.TypicalRoundTrip()
 }
 
 // isUnconfirmed reports whether nothing shows yet that the disseminator of sent works.
@@ -52,7 +52,7 @@ func (p *Pool) checkDelivery() {
 	case now < waitingSince+delay:
 		p.deliveryTimer.RunBy(waitingSince + delay)
 		return
-	case p.peers.GetHealth(node) >= peers.Behind || now >= deadline:
+	case p.peers.Detector.GetHealth(node) >= peers.Behind || now >= deadline:
 		p.failureCount++
 		p.recordLoss(node)
 		p.requeueBundles(func(sent *bundle) bool { return sent.disseminator == node && p.isUnconfirmed(sent) })
@@ -75,8 +75,8 @@ func (p *Pool) reviewBundles(registry *ledger.Registry) {
 	p.logMissedSeal(p.ctx.Elapsed() - sinceSeal)
 	p.requeueBundles(func(sent *bundle) bool {
 		if !slices.ContainsFunc(sent.entries, (*entry).isUnresolved) {
-			if p.failureCount = 0; !p.peers.IsSuspended(sent.disseminator, peers.DutyDisseminate) {
-				p.peers.RecordSuccess(sent.disseminator, peers.DutyDisseminate)
+			if p.failureCount = 0; !p.peers.Duties.IsSuspended(sent.disseminator, peers.DutyDisseminate) {
+				p.peers.Duties.RecordSuccess(sent.disseminator, peers.DutyDisseminate)
 			}
 			return true
 		}
@@ -115,8 +115,8 @@ func (p *Pool) logMissedSeal(sealedAt time.Duration) {
 // recordLoss suspends a disseminator that has lost a bundle. Without an outage or congestion as the
 // cause it may be faulty, and so may the next one.
 func (p *Pool) recordLoss(disseminator types.NodeID) {
-	p.peers.RecordFailure(disseminator, peers.DutyDisseminate)
-	p.prefersSelf = p.peers.GetHealth(disseminator) < peers.Behind && !p.peers.IsCongested()
+	p.peers.Duties.RecordFailure(disseminator, peers.DutyDisseminate)
+	p.prefersSelf = p.peers.Detector.GetHealth(disseminator) < peers.Behind && !p.peers.Timing.IsCongested()
 }
 
 func (p *Pool) isLost(sent *bundle) bool {

@@ -19,8 +19,8 @@ func (p *Pool) selectDisseminator() types.NodeID {
 		return self
 	}
 	candidates := usable[:min(len(usable), p.countCandidates())]
-	if p.peers.IsWideArea() {
-		isRemote := func(node types.NodeID) bool { return !p.peers.IsSameSite(node) }
+	if p.peers.Sites.IsWideArea() {
+		isRemote := func(node types.NodeID) bool { return !p.peers.Sites.IsSameSite(node) }
 		if near := slices.DeleteFunc(slices.Clone(candidates), isRemote); len(near) > 0 {
 			preferred = near[:min(len(near), (len(preferred)+1)/2)]
 		}
@@ -55,7 +55,7 @@ func (p *Pool) ListNeededDisseminators() (needed []types.NodeID) {
 	for _, height := range []uint64{p.tip.Height, p.tip.Height + minLeadBlocks + uint64(self)%spreadBlocks} {
 		remainingCount := p.countCandidates() + spareCount
 		for _, node := range p.batches.ListDisseminatorsAt(height) {
-			if needed = append(needed, node); p.peers.GetHealth(node) <= peers.Slow && !p.peers.IsSuspended(node, peers.DutyDisseminate) {
+			if needed = append(needed, node); p.peers.Detector.GetHealth(node) <= peers.Slow && !p.peers.Duties.IsSuspended(node, peers.DutyDisseminate) {
 				remainingCount--
 			}
 			if remainingCount == 0 {
@@ -72,13 +72,13 @@ func (p *Pool) probeNextTerm() {
 	self, _ := p.peers.Self()
 	if height := p.tip.Height + 1 + uint64(self)%spreadBlocks; height%schedule.TermBlocks == 0 && p.Quota.getDeliveredBytes() > 0 {
 		next := p.batches.ListDisseminatorsAt(height)
-		p.peers.Probe(next[:min(len(next), p.countCandidates())]...)
+		p.peers.Probes.Probe(next[:min(len(next), p.countCandidates())]...)
 	}
 }
 
 // countCandidates returns from how many disseminators the node chooses.
 func (p *Pool) countCandidates() int {
-	if p.peers.IsWideArea() {
+	if p.peers.Sites.IsWideArea() {
 		return min(schedule.MaxDisseminators/2+p.countPreferred(), schedule.MaxDisseminators)
 	}
 	return p.countPreferred()
@@ -86,7 +86,7 @@ func (p *Pool) countCandidates() int {
 
 func (p *Pool) probeDisseminators(nodes []types.NodeID) {
 	p.nextProbeAt = p.ctx.Elapsed() + p.ctx.Slot + time.Duration(p.ctx.Random().Int64N(int64(2*p.tuning.DisseminatorProbeInterval)))
-	p.peers.Probe(nodes...)
+	p.peers.Probes.Probe(nodes...)
 }
 
 // listUsableDisseminators returns those with the best health, in the order of preference.
@@ -96,13 +96,13 @@ func (p *Pool) listUsableDisseminators() []types.NodeID {
 	var byHealth [peers.Down + 1][]types.NodeID
 	distrusted := p.batches.ListDistrusted()
 	for _, node := range p.batches.ListDisseminatorsAt(p.tip.Height) {
-		health := p.peers.GetHealth(node)
-		if health == peers.Slow && p.peers.IsCongested() {
+		health := p.peers.Detector.GetHealth(node)
+		if health == peers.Slow && p.peers.Timing.IsCongested() {
 			health = peers.Healthy // Each node would find other ones slow, and every disseminator in use adds messages.
 		}
-		if p.peers.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
+		if p.peers.Duties.IsSuspended(node, peers.DutyDisseminate) || p.ctx.IsBlocked(node) {
 			health = peers.Down
-		} else if !p.peers.IsObserved(node) || p.isSilent(node) ||
+		} else if !p.peers.Coverage.IsObserved(node) || p.isSilent(node) ||
 			distrusted.Has(node) || p.batches.CountUnorderedBytes(node) > p.batches.GetMaxWindowBytes(node)*3/2 {
 			health = max(health, peers.Slow)
 		}

@@ -11,7 +11,7 @@ import (
 
 // getTimeUntilSeal returns the time until the leader seals by its own clock.
 func getTimeUntilSeal(ctx *loop.Context, table *peers.Table, turn schedule.Turn) time.Duration {
-	_, clockOffset := table.GetTiming(turn.Leader)
+	_, clockOffset := table.Timing.GetTiming(turn.Leader)
 	return turn.SealAt - ctx.Elapsed() - min(max(clockOffset, -ctx.Slot/4), ctx.Slot/4)
 }
 

@@ -41,7 +41,7 @@ type congestionWindow struct {
 // core. Probes meet little of the queues that batches form, which are within connections.
 func (w *congestionWindow) getTargetDelay() time.Duration {
 	values := &w.ctx.Tuning().Batches
-	return min(max(targetRoundTrips*w.peers.TypicalRoundTrip(), values.MinTargetDelay), values.MaxTargetDelay)
+	return min(max(targetRoundTrips*w.peers.Timing.TypicalRoundTrip(), values.MinTargetDelay), values.MaxTargetDelay)
 }
 
 func (w *congestionWindow) getCreditBytes() float64 {

@@ -14,8 +14,9 @@ import (
 // recentTipSlots is the age up to which the votes in the tip say who votes now.
 const recentTipSlots = 3
 
-// coverage is what the tip says about the validators that are not observed.
-type coverage struct {
+// Coverage knows which validators are observed, and estimates the stake of the others.
+type Coverage struct {
+	component
 	// silentVoters have no vote in the recent blocks.
 	silentVoters types.Bitmap
 	tipSlot      uint64
@@ -23,54 +24,52 @@ type coverage struct {
 	sample types.Bitmap
 }
 
-// SetTip records the finalized block, and the registry after it.
-func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
-	t.SetFinalized(header.Height, registry.Set)
-	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
-	t.coverage = coverage{tipSlot: header.Slot}
+// update takes the finalized block, and the registry after it.
+func (c *Coverage) update(header *types.Header, registry *ledger.Registry) {
+	t := c.table
+	c.silentVoters, c.sample, c.tipSlot = nil, nil, header.Slot
 	for rank, node := range t.byStake {
-		if rank >= len(t.ListHubs()) && t.Demand.Graph().AreNeighbors(t.self.Node, node) {
-			t.sample.Add(node)
+		if rank >= len(c.ListHubs()) && t.Demand.Graph().AreNeighbors(t.self.Node, node) {
+			c.sample.Add(node)
 		}
-		if registry.Participation[node].LastVoteHeight+t.ctx.Tuning().Topology.RecentVoteBlocks <= header.Height {
-			t.silentVoters.Add(node)
+		if registry.Participation[node].LastVoteHeight+c.ctx.Tuning().Topology.RecentVoteBlocks <= header.Height {
+			c.silentVoters.Add(node)
 		}
 	}
 }
 
 // IsObserved reports whether the node knows by itself if node can be reached.
-func (t *Table) IsObserved(node types.NodeID) bool {
-	return t.isConnected(node) || (t.Demand.IsNeeded(node) && t.Demand.WasNeededFor(node, t.getProbeTimeout()))
+func (c *Coverage) IsObserved(node types.NodeID) bool {
+	t := c.table
+	return t.isNodeConnected(node) || (t.Demand.IsNeeded(node) && t.Demand.WasNeededFor(node, t.Probes.GetTimeout()))
 }
 
 // ListObserved returns the observed validators, by descending stake.
-func (t *Table) ListObserved() []types.NodeID {
-	return slices.DeleteFunc(slices.Clone(t.byStake), func(node types.NodeID) bool { return !t.IsObserved(node) })
-}
-
-func (t *Table) isConnected(node types.NodeID) bool {
-	return t.IsSelf(node) || t.findPreferred(node) != nil
+func (c *Coverage) ListObserved() []types.NodeID {
+	return slices.DeleteFunc(slices.Clone(c.table.byStake), func(node types.NodeID) bool { return !c.IsObserved(node) })
 }
 
 // ListSilentVoters returns the validators that have no vote in the recent blocks. It is read-only.
-func (t *Table) ListSilentVoters() types.Bitmap { return t.silentVoters }
+func (c *Coverage) ListSilentVoters() types.Bitmap { return c.silentVoters }
 
 // ListHubs returns the validators that every node is connected to. It is read-only.
-func (t *Table) ListHubs() []types.NodeID {
+func (c *Coverage) ListHubs() []types.NodeID {
+	t := c.table
 	if !t.Demand.IsSparse() {
 		return t.byStake
 	}
-	return t.byStake[:min(len(t.byStake), t.ctx.Tuning().Topology.HubCount)]
+	return t.byStake[:min(len(t.byStake), c.ctx.Tuning().Topology.HubCount)]
 }
 
 // HasRecentTip reports whether the finalized block is only a few slots old by the local clock.
-func (t *Table) HasRecentTip() bool {
-	return t.height > 0 && t.ctx.Genesis.LastEndedSlot(t.ctx.Now()) < t.tipSlot+recentTipSlots
+func (c *Coverage) HasRecentTip() bool {
+	return c.table.height > 0 && c.ctx.Genesis.LastEndedSlot(c.ctx.Now()) < c.tipSlot+recentTipSlots
 }
 
 // listUnobserved returns the validators that are neither observed nor in the sample.
-func (t *Table) listUnobserved() types.Bitmap {
-	unobserved := t.Demand.ListNotNeededFor(t.set.Indexes(), t.getProbeTimeout()).Subtract(t.sample)
+func (c *Coverage) listUnobserved() types.Bitmap {
+	t := c.table
+	unobserved := t.Demand.ListNotNeededFor(t.set.Indexes(), t.Probes.GetTimeout()).Subtract(c.sample)
 	var connected types.Bitmap
 	for node, preferred := range t.preferred {
 		if preferred != nil {
@@ -85,57 +84,33 @@ func (t *Table) listUnobserved() types.Bitmap {
 
 // EstimateStake returns the stake of the validators with a property, of which the node has seen found. It
 // is exact if all validators are observed.
-func (t *Table) EstimateStake(found types.Bitmap) uint64 {
+func (c *Coverage) EstimateStake(found types.Bitmap) uint64 {
+	t := c.table
 	stake := t.set.SumStake(found)
-	if len(t.sample) == 0 {
+	if len(c.sample) == 0 {
 		return stake
 	}
-	unobserved := t.listUnobserved().Subtract(found)
-	unobservedStake, sample := t.set.SumStake(unobserved), t.selectComparableSample(unobserved)
+	unobserved := c.listUnobserved().Subtract(found)
+	unobservedStake, sample := t.set.SumStake(unobserved), c.selectComparableSample(unobserved)
 	ratio := float64(t.set.SumStake(found.Intersect(sample))) / float64(t.set.SumStake(sample))
 	return stake + min(uint64(ratio*float64(unobservedStake)), unobservedStake)
 }
 
 // selectComparableSample omits the neighbors that are larger than all of unobserved, unless that leaves none.
 // They would dominate the estimate, also after a waiting node has dialed all validators of their size.
-func (t *Table) selectComparableSample(unobserved types.Bitmap) types.Bitmap {
-	larger := t.byStake[:max(slices.IndexFunc(t.byStake, unobserved.Has), 0)]
-	if sample := t.sample.Subtract(types.NewBitmap(larger...)); sample.Count() > 0 {
+func (c *Coverage) selectComparableSample(unobserved types.Bitmap) types.Bitmap {
+	larger := c.table.byStake[:max(slices.IndexFunc(c.table.byStake, unobserved.Has), 0)]
+	if sample := c.sample.Subtract(types.NewBitmap(larger...)); sample.Count() > 0 {
 		return sample
 	}
-	return t.sample
+	return c.sample
 }
 
 // EstimateVotingStake is EstimateStake for a property that every validator has whose votes reach the blocks.
 // While the tip is recent, it counts those that are not observed by their votes.
-func (t *Table) EstimateVotingStake(found types.Bitmap) uint64 {
-	if !t.IsSparse() || !t.HasRecentTip() {
-		return t.EstimateStake(found)
+func (c *Coverage) EstimateVotingStake(found types.Bitmap) uint64 {
+	if !c.table.Demand.IsSparse() || !c.HasRecentTip() {
+		return c.EstimateStake(found)
 	}
-	return t.set.SumStake(found.Union(t.listUnobserved().Subtract(t.silentVoters)))
-}
-
-// ListAnswering returns this process's validator, and those that are connected and not silent.
-func (t *Table) ListAnswering() (answering types.Bitmap) {
-	for _, node := range t.byStake {
-		if t.IsAnswering(node) {
-			answering.Add(node)
-		}
-	}
-	return answering
-}
-
-// ListVoting returns the validators that the node has itself found not to be Down.
-func (t *Table) ListVoting() (voting types.Bitmap) {
-	for _, node := range t.byStake {
-		if t.getObservedHealth(node) != Down {
-			voting.Add(node)
-		}
-	}
-	return voting
-}
-
-// IsQuorumResponsive reports whether the process and the validators that answer are a quorum.
-func (t *Table) IsQuorumResponsive() bool {
-	return t.set != nil && t.set.IsQuorum(t.EstimateVotingStake(t.ListAnswering()))
+	return c.table.set.SumStake(found.Union(c.listUnobserved().Subtract(c.silentVoters)))
 }

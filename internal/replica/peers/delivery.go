@@ -29,46 +29,20 @@ func (d *Delivery) RecordFailure(now, penalty time.Duration) {
 	d.AvoidedUntil, d.UnservedSince = now+penalty, cmp.Or(d.UnservedSince, now)
 }
 
+// Deliveries has the Delivery of each connection.
+type Deliveries struct{ component }
+
 // FindDelivery returns the record that the resolver updates, or nil unless peer is connected.
-func (t *Table) FindDelivery(peer wire.Peer) *Delivery {
-	if found := t.find(peer); found != nil {
+func (d *Deliveries) FindDelivery(peer wire.Peer) *Delivery {
+	if found := d.table.FindRecord(peer); found != nil {
 		return &found.delivery
 	}
 	return nil
 }
 
 // IsStalled reports whether peer has failed to serve requests for longer than any queueing explains.
-func (t *Table) IsStalled(peer wire.Peer) bool {
-	delivery, now := t.FindDelivery(peer), t.ctx.Elapsed()
-	isUnserved := delivery != nil && delivery.UnservedSince != 0 && now-delivery.UnservedSince > t.tuning.MaxQueueing
-	return isUnserved && now < delivery.AvoidedUntil && !t.IsCongested()
-}
-
-// EstimatePropagation returns the round trip to peer without queueing.
-func (t *Table) EstimatePropagation(peer wire.Peer) time.Duration {
-	if found := t.find(peer); found != nil && found.minRoundTrip > 0 {
-		return found.minRoundTrip
-	}
-	return t.TypicalPropagation()
-}
-
-// MeasureLinkQueueing probes a few peers, and passes done the least excess of a round trip over its
-// propagation, up to maxQueueing. Only the node's own link and cores delay all the answers.
-func (t *Table) MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration)) {
-	const sampleCount = 3
-	sample, startedAt := t.SampleLive(sampleCount), t.ctx.Elapsed()
-	var propagation time.Duration
-	for _, peer := range sample {
-		t.Probe(peer.Node)
-		propagation = max(propagation, t.EstimatePropagation(peer))
-	}
-	t.ctx.After(propagation+maxQueueing, func() {
-		queueing := maxQueueing
-		for _, peer := range sample {
-			if probed := t.findPreferred(peer.Node); probed != nil && probed.measuredAt >= startedAt {
-				queueing = min(queueing, probed.roundTrip-probed.minRoundTrip)
-			}
-		}
-		done(queueing)
-	})
+func (d *Deliveries) IsStalled(peer wire.Peer) bool {
+	delivery, now := d.FindDelivery(peer), d.ctx.Elapsed()
+	isUnserved := delivery != nil && delivery.UnservedSince != 0 && now-delivery.UnservedSince > d.tuning.MaxQueueing
+	return isUnserved && now < delivery.AvoidedUntil && !d.table.Timing.IsCongested()
 }

@@ -1,66 +1,68 @@
-package peers
+package peers_test
 
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/peers/peerstest"
 	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 2, 3)
+	network, nodes := peerstest.ConnectNodes(0, 1, 2, 3)
 	for haltedCount, node := range nodes[1:] {
-		hasHaltedPeer, isQuorumVoting := nodes[0].table.HasHaltedPeer(), nodes[0].table.IsQuorumVoting()
+		hasHaltedPeer, isQuorumVoting := nodes[0].Table.Halts.HasHaltedPeer(), nodes[0].Table.Detector.IsQuorumVoting()
 		if hasHaltedPeer != (haltedCount > 0) || isQuorumVoting != (haltedCount < 2) {
 			t.Errorf("with %d of 4 validators halted, HasHaltedPeer is %v and IsQuorumVoting is %v", haltedCount, hasHaltedPeer, isQuorumVoting)
 		}
-		node.table.SetRole(RoleHalted)
+		node.Table.SetRole(peers.RoleHalted)
 		network.RunFor(slot / 8)
 	}
 }
 
 // Validator 0 has not halted, and must not count itself.
 func TestOnlyOtherValidatorsOutweighAClaimedHalt(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 2)
+	network, nodes := peerstest.ConnectNodes(0, 1, 2)
 	for haltedCount, node := range append(nodes[1:], nodes[0]) {
-		if hasMore := nodes[0].table.HasMoreVotingThanHaltedStake(); hasMore != (haltedCount == 0) {
+		if hasMore := nodes[0].Table.Halts.HasMoreVotingThanHaltedStake(); hasMore != (haltedCount == 0) {
 			t.Errorf("with %d of 2 peers halted, HasMoreVotingThanHaltedStake is %v", haltedCount, hasMore)
 		}
-		node.table.SetRole(RoleHalted)
+		node.Table.SetRole(peers.RoleHalted)
 		network.RunFor(slot / 8)
 	}
 }
 
 // Node 0 reaches only node 1, from which it can sync the blocks of the halted node 2.
 func TestClaimedHaltReachesThePeersOfAPeer(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 2)
-	nodes[0].table.Remove(nodes[2].Peer)
-	nodes[2].table.Remove(nodes[0].Peer)
-	nodes[2].table.SetRole(RoleHalted)
+	network, nodes := peerstest.ConnectNodes(0, 1, 2)
+	nodes[0].Table.Remove(nodes[2].Peer)
+	nodes[2].Table.Remove(nodes[0].Peer)
+	nodes[2].Table.SetRole(peers.RoleHalted)
 	network.RunFor(slot)
-	nodes[1].table.SetForkSuspected(nodes[1].table.HasHaltedPeer())
+	nodes[1].Table.Halts.SetForkSuspected(nodes[1].Table.Halts.HasHaltedPeer())
 	for _, step := range []string{"on an open connection", "on a new connection"} {
 		network.RunFor(slot / 8)
-		if !nodes[0].table.HasSuspectingPeer() {
+		if !nodes[0].Table.Halts.HasSuspectingPeer() {
 			t.Errorf("%s, HasSuspectingPeer is false on node 0", step)
 		}
-		nodes[0].table.Add(nodes[1].Peer)
-		nodes[1].table.Add(nodes[0].Peer)
+		nodes[0].Table.Add(nodes[1].Peer)
+		nodes[1].Table.Add(nodes[0].Peer)
 	}
 }
 
 func TestRefutedSuspicionPausesTheNextAnnouncement(t *testing.T) {
-	network, nodes := connectNodes(0, 1)
+	network, nodes := peerstest.ConnectNodes(0, 1)
 	requireAnnouncement := func(step string, isSuspected, expected bool) {
 		t.Helper()
-		nodes[1].table.SetForkSuspected(isSuspected)
-		if network.RunFor(slot / 8); nodes[0].table.HasSuspectingPeer() != expected {
+		nodes[1].Table.Halts.SetForkSuspected(isSuspected)
+		if network.RunFor(slot / 8); nodes[0].Table.Halts.HasSuspectingPeer() != expected {
 			t.Fatalf("%s: HasSuspectingPeer is %v, expected %v", step, !expected, expected)
 		}
 	}
 	requireAnnouncement("before a claim", false, false)
 	requireAnnouncement("first claim", true, true)
 	requireAnnouncement("refutation", false, false)
-	network.RunFor(suspicionPause - slot)
+	network.RunFor(peers.SuspicionPause - slot)
 	requireAnnouncement("claim during the pause", true, false)
 	network.RunFor(slot)
 	requireAnnouncement("claim after the pause", true, true)
@@ -68,12 +70,12 @@ func TestRefutedSuspicionPausesTheNextAnnouncement(t *testing.T) {
 
 func TestSuspicionIsPassedOnRightAfterARefutedOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "A node that reaches no halted peer can learn of a fork late.", "HasSuspectingPeer is false", func(t *testing.T) {
-		network, nodes := connectNodes(0, 1)
+		network, nodes := peerstest.ConnectNodes(0, 1)
 		for _, isSuspected := range []bool{true, false, true} {
-			nodes[1].table.SetForkSuspected(isSuspected)
+			nodes[1].Table.Halts.SetForkSuspected(isSuspected)
 			network.RunFor(slot)
 		}
-		if !nodes[0].table.HasSuspectingPeer() {
+		if !nodes[0].Table.Halts.HasSuspectingPeer() {
 			t.Error("HasSuspectingPeer is false on node 0")
 		}
 	})

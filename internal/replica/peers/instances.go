@@ -27,62 +27,83 @@ type Listener interface {
 	RankInstance(peer wire.Peer, role Role, isSlow bool) int
 }
 
-// SetListener must precede Add, if it is called.
-func (t *Table) SetListener(listener Listener) { t.listener = listener }
-
-// SortInstances orders the instances of node by rank, and among equals by ID. The listener calls it when a rank changes.
-func (t *Table) SortInstances(node types.NodeID) {
-	getRank := func(candidate *instance) int {
-		if t.listener == nil {
-			return RankByRole(candidate.role, candidate.isSlow)
-		}
-		return t.listener.RankInstance(candidate.peer, candidate.role, candidate.isSlow)
-	}
-	slices.SortFunc(t.instances[node], func(left, right *instance) int {
-		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.peer.Instance, right.peer.Instance))
-	})
-	t.updatePreferred(node)
+// Pairs chooses among the instances of one key (rule 14).
+type Pairs struct {
+	component
+	listener Listener
 }
 
-func (t *Table) describeInstance(source *instance) Instance {
+// SetListener must precede Add, if it is called.
+func (p *Pairs) SetListener(listener Listener) { p.listener = listener }
+
+// SortInstances orders the instances of node by rank, and among equals by ID. The listener calls it when a rank changes.
+func (p *Pairs) SortInstances(node types.NodeID) {
+	getRank := func(candidate *Record) int {
+		if p.listener == nil {
+			return RankByRole(candidate.Role, candidate.isSlow)
+		}
+		return p.listener.RankInstance(candidate.Peer, candidate.Role, candidate.isSlow)
+	}
+	slices.SortFunc(p.table.instances[node], func(left, right *Record) int {
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.Peer.Instance, right.Peer.Instance))
+	})
+	p.table.updatePreferred(node)
+}
+
+func (p *Pairs) describeInstance(source *Record) Instance {
 	return Instance{
-		Peer: source.peer, Role: source.role, Height: source.height,
-		HasStated: source.heardAt != 0, HasAnswered: source.confirmedAt != 0, IsSilent: t.isInstanceSilent(source),
+		Peer: source.Peer, Role: source.Role, Height: source.height,
+		HasStated: source.HeardAt != 0, HasAnswered: source.ConfirmedAt != 0, IsSilent: p.table.Probes.isInstanceSilent(source),
 	}
 }
 
 // FindInstance returns the instance of node that gets its messages, unless that is silent on every path.
-func (t *Table) FindInstance(node types.NodeID) (Instance, bool) {
-	if direct := t.findDirectInstance(node); direct != nil && !t.isInstanceSilent(direct) {
-		return t.describeInstance(direct), true
+func (p *Pairs) FindInstance(node types.NodeID) (Instance, bool) {
+	t := p.table
+	if direct := t.Routes.FindDirectRecord(node); direct != nil && !t.Probes.isInstanceSilent(direct) {
+		return p.describeInstance(direct), true
 	}
-	target := t.router.remotes[node]
-	if target == nil || target.state.heardAt == 0 || !t.router.hasRoute(node) || t.isInstanceSilent(&target.state) {
-		return Instance{}, false
+	if relayed := t.Routes.FindRelayedRecord(node); relayed != nil && !t.Probes.isInstanceSilent(relayed) {
+		return p.describeInstance(relayed), true
 	}
-	return t.describeInstance(&target.state), true
+	return Instance{}, false
 }
 
 // ListInstances returns the connected instances of node, the preferred one first.
-func (t *Table) ListInstances(node types.NodeID) (instances []Instance) {
-	for _, other := range t.instances[node] {
-		instances = append(instances, t.describeInstance(other))
+func (p *Pairs) ListInstances(node types.NodeID) (instances []Instance) {
+	for _, other := range p.table.instances[node] {
+		instances = append(instances, p.describeInstance(other))
 	}
 	return instances
 }
 
-// IsConnected reports whether peer has a direct connection.
-func (t *Table) IsConnected(peer wire.Peer) bool { return t.find(peer) != nil }
+func (p *Pairs) hasPairs() bool { return len(p.table.connected) > len(p.table.instances) }
 
 // ListPairs returns the nodes with several connected instances.
-func (t *Table) ListPairs() (nodes []types.NodeID) {
-	if !t.hasPairs() {
+func (p *Pairs) ListPairs() (nodes []types.NodeID) {
+	if !p.hasPairs() {
 		return nil
 	}
-	for _, other := range t.connected {
-		if instances := t.instances[other.peer.Node]; len(instances) > 1 && instances[0] == other {
-			nodes = append(nodes, other.peer.Node)
+	for _, other := range p.table.connected {
+		if instances := p.table.instances[other.Peer.Node]; len(instances) > 1 && instances[0] == other {
+			nodes = append(nodes, other.Peer.Node)
 		}
 	}
 	return nodes
+}
+
+// ListDuplicated returns the validators that run more than one instance.
+func (p *Pairs) ListDuplicated() types.Bitmap {
+	t := p.table
+	var duplicated types.Bitmap
+	isSelfDuplicated := t.role == RoleStandby || (t.isRegistered && len(t.instances[t.self.Node]) > 0)
+	if !p.hasPairs() && !isSelfDuplicated {
+		return duplicated
+	}
+	for _, node := range t.byStake {
+		if len(t.instances[node]) > 1 || (t.IsSelf(node) && isSelfDuplicated) {
+			duplicated.Add(node)
+		}
+	}
+	return duplicated
 }

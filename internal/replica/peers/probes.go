@@ -8,80 +8,100 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// openProbe is a probe that has no answer yet.
-type openProbe struct {
-	// nonce is random, so that a peer cannot answer before it has received the probe.
-	nonce  uint64
-	sentAt time.Duration
+// Probe is a request for a presence that has no answer yet.
+type Probe struct {
+	// Nonce is random, so that a peer cannot answer before it has received the probe.
+	Nonce  uint64
+	SentAt time.Duration
 }
+
+// Probes sends probes, takes their answers, and reports which instances are silent.
+type Probes struct{ component }
 
 // Probe asks the preferred instance of each of nodes for an answer, unless a recent probe
 // is still open: another would only wait behind it.
-func (t *Table) Probe(nodes ...types.NodeID) {
+func (p *Probes) Probe(nodes ...types.NodeID) {
 	for _, node := range nodes {
-		target := t.findPreferred(node)
-		if target != nil && !t.hasRecentOpenProbe(target) {
-			t.sendProbe(target)
+		target := p.table.FindPreferredRecord(node)
+		if target != nil && !p.HasRecentOpenProbe(target) {
+			p.SendProbe(target)
 		}
-		t.router.accompanyProbe(node, target)
+		p.table.Routes.AccompanyProbe(node, target)
 	}
 }
 
 // ProbeValidators probes every validator.
-func (t *Table) ProbeValidators() { t.Probe(t.byStake...) }
+func (p *Probes) ProbeValidators() { p.Probe(p.table.byStake...) }
 
-func (t *Table) hasRecentOpenProbe(target *instance) bool {
+// ProbeUnmeasured probes the validators whose site is not known yet. A short round trip of the
+// transport is conclusive, but a long one may have included queueing.
+func (p *Probes) ProbeUnmeasured() {
+	p.Probe(slices.DeleteFunc(p.listUnmeasured(p.table.byStake), p.table.Sites.IsSameSite)...)
+}
+
+func (p *Probes) listUnmeasured(nodes []types.NodeID) []types.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node types.NodeID) bool {
+		preferred := p.table.FindPreferredRecord(node)
+		return preferred == nil || preferred.roundTrip > 0 || preferred.IsProbed
+	})
+}
+
+// HasRecentOpenProbe reports whether a probe of target from within ProbeRepeatInterval has no answer yet.
+func (p *Probes) HasRecentOpenProbe(target *Record) bool {
 	open := target.openProbes
-	return target.isProbed && t.ctx.Elapsed()-open[len(open)-1].sentAt < t.tuning.ProbeRepeatInterval
+	return target.IsProbed && p.ctx.Elapsed()-open[len(open)-1].SentAt < p.tuning.ProbeRepeatInterval
 }
 
-func (t *Table) sendProbe(target *instance) {
-	t.ctx.Send(target.peer, wire.KindPresence, t.encodePresence(t.openProbe(target), 0))
+// SendProbe probes target on its connection.
+func (p *Probes) SendProbe(target *Record) {
+	p.ctx.Send(target.Peer, wire.KindPresence, p.table.Claims.EncodePresence(p.OpenProbe(target), 0))
 }
 
-func (t *Table) newProbe() openProbe {
-	return openProbe{nonce: t.ctx.Random().Uint64() | 1, sentAt: t.ctx.Elapsed()}
+// NewProbe returns a probe that no Record tracks.
+func (p *Probes) NewProbe() Probe {
+	return Probe{Nonce: p.ctx.Random().Uint64() | 1, SentAt: p.ctx.Elapsed()}
 }
 
-// openProbe records a new probe of target, and returns its nonce.
-func (t *Table) openProbe(target *instance) uint64 {
-	probe := t.newProbe()
-	if !target.isProbed {
-		target.isProbed, target.probedAt = true, probe.sentAt
+// OpenProbe records a new probe of target, and returns its nonce.
+func (p *Probes) OpenProbe(target *Record) uint64 {
+	probe := p.NewProbe()
+	if !target.IsProbed {
+		target.IsProbed, target.ProbedAt = true, probe.SentAt
 	}
-	if len(target.openProbes) == t.tuning.MaxOpenProbes {
+	if len(target.openProbes) == p.tuning.MaxOpenProbes {
 		target.openProbes = slices.Delete(target.openProbes, 0, 1)
 	}
 	target.openProbes = append(target.openProbes, probe)
-	return probe.nonce
-}
-
-// closeProbe ends the probe with nonce and all earlier ones, and reports whether it was open.
-func (i *instance) closeProbe(nonce uint64) bool {
-	index := slices.IndexFunc(i.openProbes, func(probe openProbe) bool { return probe.nonce == nonce })
-	if index >= 0 {
-		i.isProbed, i.confirmedAt = false, i.openProbes[index].sentAt
-		i.openProbes = slices.Delete(i.openProbes, 0, index+1)
-	}
-	return index >= 0
+	return probe.Nonce
 }
 
 // handleProbeAnswer ignores a message that answers no open probe.
-func (t *Table) handleProbeAnswer(sender *instance, answer *presence) {
-	if sender.closeProbe(answer.echo) {
-		t.recordRoundTrip(sender, t.ctx.Elapsed()-sender.confirmedAt, time.Unix(0, int64(answer.clockNanos)))
-		t.refuseChallengers(sender, sender.confirmedAt)
+func (p *Probes) handleProbeAnswer(sender *Record, answer *Presence) {
+	if sender.CloseProbe(answer.Echo) {
+		p.table.Timing.recordRoundTrip(sender, p.ctx.Elapsed()-sender.ConfirmedAt, time.Unix(0, int64(answer.clockNanos)))
+		p.table.Pairs.refuseChallengers(sender, sender.ConfirmedAt)
 	}
+}
+
+// GetTimeout returns the time after which an unanswered probe makes a validator Down.
+func (p *Probes) GetTimeout() time.Duration {
+	return max(p.tuning.MinProbeTimeout, time.Duration(p.tuning.ProbeTimeoutRoundTrips)*p.table.Timing.TypicalRoundTrip())
 }
 
 // HasAnsweredSince reports whether node has answered a probe from since or later, and so has
 // received the consensus messages that preceded it.
-func (t *Table) HasAnsweredSince(node types.NodeID, since time.Duration) bool {
-	return t.IsSelf(node) || t.hasAnswered(node, since)
+func (p *Probes) HasAnsweredSince(node types.NodeID, since time.Duration) bool {
+	return p.table.IsSelf(node) || p.HasAnsweredDirectly(node, since)
+}
+
+// HasAnsweredDirectly reports whether node has directly answered a probe from sentAt or later.
+func (p *Probes) HasAnsweredDirectly(node types.NodeID, sentAt time.Duration) bool {
+	direct := p.table.FindPreferredRecord(node)
+	return direct != nil && direct.ConfirmedAt >= sentAt
 }
 
 // IsAnsweringLate reports whether the last answer of node has taken over a slot, or the next one does.
-func (t *Table) IsAnsweringLate(node types.NodeID) bool {
-	preferred := t.findPreferred(node)
-	return preferred != nil && max(preferred.answerDelay, t.GetSilence(node)) > t.ctx.Slot
+func (p *Probes) IsAnsweringLate(node types.NodeID) bool {
+	preferred := p.table.FindPreferredRecord(node)
+	return preferred != nil && max(preferred.answerDelay, p.GetSilence(node)) > p.ctx.Slot
 }

@@ -1,4 +1,4 @@
-package peers
+package peers_test
 
 import (
 	"slices"
@@ -6,56 +6,26 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/loop/looptest"
-	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/peers/peerstest"
 	"marlowe.example/marrow/types"
 )
 
-const slot = 2 * time.Second
-
-type testNode struct {
-	*looptest.Node
-	table *Table
-}
-
-// connectNodes returns one recovering instance for each of ids, all connected.
-func connectNodes(ids ...types.NodeID) (*looptest.Network, []testNode) {
-	return connectInstances(testnet.New(testnet.Config{Slot: slot}), ids...)
-}
-
-func connectInstances(keys *testnet.Network, ids ...types.NodeID) (*looptest.Network, []testNode) {
-	network := looptest.NewNetwork(0, keys.Genesis, keys.Scheme)
-	var nodes []testNode
-	for _, id := range ids {
-		node := network.AddNode(id)
-		transportKeys := Keys{Own: keys.TransportKeys[id], FindPublicKey: keys.FindTransportKey}
-		table := NewTable(node.Context, node.Peer.Instance, transportKeys)
-		table.SetSelf(id)
-		table.SetFinalized(0, keys.Genesis.ValidatorSet())
-		table.SetRole(RoleRecovering)
-		nodes = append(nodes, testNode{Node: node, table: table})
-	}
-	for _, node := range nodes {
-		for _, peer := range node.ListConnected() {
-			node.table.Add(peer)
-		}
-	}
-	network.RunFor(slot / 8)
-	return network, nodes
-}
+const slot = peerstest.Slot
 
 // connectPair returns a validator, and the instances of another by ascending ID.
-func connectPair() (network *looptest.Network, validator, lower, higher testNode) {
-	network, nodes := connectNodes(0, 1, 1)
+func connectPair() (network *looptest.Network, validator, lower, higher peerstest.Node) {
+	network, nodes := peerstest.ConnectNodes(0, 1, 1)
 	if nodes[1].Peer.Instance > nodes[2].Peer.Instance {
 		slices.Reverse(nodes[1:])
 	}
 	return network, nodes[0], nodes[1], nodes[2]
 }
 
-func expectAdmission(t *testing.T, network *looptest.Network, validator, sender testNode, expected string) {
+func expectAdmission(t *testing.T, network *looptest.Network, validator, sender peerstest.Node, expected string) {
 	t.Helper()
 	var verdict string
-	validator.table.CheckInstance(sender.Peer, func() { verdict += "accepted" }, func() { verdict += "refused" })
+	validator.Table.Pairs.CheckInstance(sender.Peer, func() { verdict += "accepted" }, func() { verdict += "refused" })
 	if network.RunFor(slot / 2); verdict != expected {
 		t.Errorf("the message of %v was %q, expected %q", sender.Peer, verdict, expected)
 	}
@@ -65,19 +35,19 @@ func TestActiveInstanceIsPreferredAndOtherwiseTheLowest(t *testing.T) {
 	network, validator, lower, higher := connectPair()
 	expectAdmission(t, network, validator, lower, "accepted")
 	expectAdmission(t, network, validator, higher, "refused")
-	higher.table.SetRole(RoleActive)
+	higher.Table.SetRole(peers.RoleActive)
 	network.RunFor(slot / 8)
 	expectAdmission(t, network, validator, lower, "refused")
 	expectAdmission(t, network, validator, higher, "accepted")
-	if duplicated := validator.table.ListDuplicated(); !slices.Equal(duplicated, types.NewBitmap(1)) || len(validator.Disconnected) > 0 {
+	if duplicated := validator.Table.Pairs.ListDuplicated(); !slices.Equal(duplicated, types.NewBitmap(1)) || len(validator.Disconnected) > 0 {
 		t.Errorf("duplicated validators are %v and closed connections %v, expected validator 1 and none", duplicated, validator.Disconnected)
 	}
 }
 
 func TestActiveInstanceCountsItsOwnKeyAsDuplicated(t *testing.T) {
 	_, _, active, _ := connectPair()
-	active.table.SetRole(RoleActive)
-	if duplicated := active.table.ListDuplicated(); !slices.Equal(duplicated, types.NewBitmap(1)) {
+	active.Table.SetRole(peers.RoleActive)
+	if duplicated := active.Table.Pairs.ListDuplicated(); !slices.Equal(duplicated, types.NewBitmap(1)) {
 		t.Errorf("duplicated validators are %v, expected validator 1", duplicated)
 	}
 }
@@ -92,25 +62,25 @@ func TestSilentPreferredInstanceIsDisconnected(t *testing.T) {
 }
 
 func TestLiveValidatorsAnswerProbesAndVote(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 2, 3)
+	network, nodes := peerstest.ConnectNodes(0, 1, 2, 3)
 	nodes[2].Stop()
-	nodes[3].table.SetRole(RoleStandby)
-	nodes[0].table.ProbeValidators()
+	nodes[3].Table.SetRole(peers.RoleStandby)
+	nodes[0].Table.Probes.ProbeValidators()
 	network.RunFor(slot / 2)
-	if live := slices.Collect(nodes[0].table.ListValidators(Healthy).All()); !slices.Equal(live, []types.NodeID{0, 1}) {
+	if live := slices.Collect(nodes[0].Table.Detector.ListValidators(peers.Healthy).All()); !slices.Equal(live, []types.NodeID{0, 1}) {
 		t.Errorf("live validators are %v, expected 0 and 1", live)
 	}
-	if sample := nodes[0].table.SampleLive(3); len(sample) != 2 || sample[0] != nodes[1].Peer || sample[1] != nodes[3].Peer {
+	if sample := nodes[0].Table.Detector.SampleLive(3); len(sample) != 2 || sample[0] != nodes[1].Peer || sample[1] != nodes[3].Peer {
 		t.Errorf("sample is %v, expected the voting validator and then the standby", sample)
 	}
 }
 
 func TestClockOffsetIgnoresOneWrongPeer(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 2, 3)
+	network, nodes := peerstest.ConnectNodes(0, 1, 2, 3)
 	nodes[0].ClockOffset, nodes[1].ClockOffset = time.Second, 4*time.Hour
-	nodes[0].table.ProbeValidators()
+	nodes[0].Table.Probes.ProbeValidators()
 	network.RunFor(slot / 8)
-	if offset := nodes[0].table.EstimateClockOffset(); offset != time.Second {
+	if offset := nodes[0].Table.Clock.EstimateClockOffset(); offset != time.Second {
 		t.Errorf("estimated clock offset is %v, expected 1s", offset)
 	}
 }
@@ -127,11 +97,11 @@ func TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped(t *testing.T) {
 	} {
 		network, _, standby, primary := connectPair()
 		primary.Stop()
-		standby.table.SetHeight(primary.Peer, test.claimedHeight)
+		standby.Table.Claims.SetHeight(primary.Peer, test.claimedHeight)
 		runProbes := func(slotCount int, bytesPerStep uint64) (isDisconnected bool) {
 			for range 4 * slotCount {
 				standby.ReceivedBytes += bytesPerStep
-				standby.table.ProbeOwnInstances()
+				standby.Table.Pairs.ProbeOwnInstances()
 				network.RunFor(slot / 4)
 			}
 			return slices.Contains(standby.Disconnected, primary.Peer)
@@ -147,10 +117,10 @@ func TestOwnInstanceIsDisconnectedOnlyAfterItsDataHasStopped(t *testing.T) {
 
 func TestRecoveringInstanceIsPreferredToOneThatDoesNotVote(t *testing.T) {
 	network, validator, lower, higher := connectPair()
-	lower.table.SetRole(RoleSyncing)
+	lower.Table.SetRole(peers.RoleSyncing)
 	network.RunFor(slot / 8)
 	expectAdmission(t, network, validator, higher, "accepted")
-	higher.table.SetSlow(true)
+	higher.Table.SetSlow(true)
 	network.RunFor(slot / 8)
 	expectAdmission(t, network, validator, higher, "refused")
 }

@@ -12,8 +12,8 @@ import (
 // minSteadyCount repetitions of a round trip replace a lower minimum.
 const minSteadyCount = 2
 
-// timing is what the answers to probes show about one connection.
-type timing struct {
+// connectionTiming is what the answers to probes show about one connection.
+type connectionTiming struct {
 	// roundTrip is the latest, measured at measuredAt. It is zero without a sample.
 	roundTrip, measuredAt time.Duration
 	// answerDelay and answeredAt are like roundTrip and measuredAt, but include late answers.
@@ -23,7 +23,7 @@ type timing struct {
 	clockOffset  time.Duration
 	// steadyCount counts the latest samples that were each close to the one before.
 	steadyCount int
-	// isListed says that Table.answered has the instance.
+	// isListed says that Timing.answered has the instance.
 	isListed bool
 	// receivedBytes is the last sample of the connection's counter, and receivedAt when it was last seen to change.
 	receivedBytes uint64
@@ -41,73 +41,82 @@ type networkEstimate struct {
 	expiresAt time.Duration
 }
 
+// Timing measures round trips, and separates their propagation from their queueing.
+type Timing struct {
+	component
+	// answered has the connected instances that have answered a probe within DistanceLifetime.
+	answered []*Record
+	estimate networkEstimate
+}
+
 // SetTransportRoundTrip gives a new connection the round trip that its transport has measured. Unlike
 // a probe's, it includes no wait for a core, so a crowded host is not mistaken for a distant one.
 // Behind a proxy it is too low, until steady probes replace it.
-func (t *Table) SetTransportRoundTrip(peer wire.Peer, roundTrip time.Duration) {
-	if found := t.find(peer); found != nil {
-		found.minRoundTrip = min(roundTrip, t.tuning.MaxPropagation)
+func (m *Timing) SetTransportRoundTrip(peer wire.Peer, roundTrip time.Duration) {
+	if found := m.table.FindRecord(peer); found != nil {
+		found.minRoundTrip = min(roundTrip, m.tuning.MaxPropagation)
 	}
 }
 
-func (t *Table) recordRoundTrip(sender *instance, roundTrip time.Duration, remoteClock time.Time) {
-	sender.answerDelay, sender.answeredAt = roundTrip, t.ctx.Elapsed()
+func (m *Timing) recordRoundTrip(sender *Record, roundTrip time.Duration, remoteClock time.Time) {
+	sender.answerDelay, sender.answeredAt = roundTrip, m.ctx.Elapsed()
 	if !sender.isListed {
-		sender.isListed, t.answered = true, append(t.answered, sender)
+		sender.isListed, m.answered = true, append(m.answered, sender)
 	}
 	// A later answer measures a pause or a partition, not the network.
-	if sender.wasLate = roundTrip > 2*t.getProbeTimeout(); sender.wasLate {
+	if sender.wasLate = roundTrip > 2*m.table.Probes.GetTimeout(); sender.wasLate {
 		return
 	}
 	if sender.minRoundTrip == 0 {
-		sender.minRoundTrip = t.tuning.MaxPropagation
+		sender.minRoundTrip = m.tuning.MaxPropagation
 	}
 	if sender.steadyCount++; (roundTrip - sender.roundTrip).Abs() > roundTrip/8 {
 		sender.steadyCount = 0
 	}
 	// Queueing varies, so a delay that stays the same is a longer route.
 	if sender.steadyCount >= minSteadyCount {
-		sender.minRoundTrip = min(sender.roundTrip, t.tuning.MaxPropagation)
+		sender.minRoundTrip = min(sender.roundTrip, m.tuning.MaxPropagation)
 	}
-	sender.roundTrip, sender.measuredAt, sender.minRoundTrip = roundTrip, t.ctx.Elapsed(), min(sender.minRoundTrip, roundTrip)
-	sender.clockOffset = remoteClock.Sub(t.ctx.Now().Add(-roundTrip / 2))
+	sender.roundTrip, sender.measuredAt, sender.minRoundTrip = roundTrip, m.ctx.Elapsed(), min(sender.minRoundTrip, roundTrip)
+	sender.clockOffset = remoteClock.Sub(m.ctx.Now().Add(-roundTrip / 2))
 }
 
-func (t *Table) hasRecentSample(target *instance) bool {
-	return target.roundTrip > 0 && t.ctx.Elapsed()-target.measuredAt < t.tuning.SampleLifetime
+func (m *Timing) hasRecentSample(target *Record) bool {
+	return target.roundTrip > 0 && m.ctx.Elapsed()-target.measuredAt < m.tuning.SampleLifetime
 }
 
-func (t *Table) estimateNetwork() *networkEstimate {
-	now := t.ctx.Elapsed()
-	if now < t.estimate.expiresAt {
-		return &t.estimate
+func (m *Timing) estimateNetwork() *networkEstimate {
+	now := m.ctx.Elapsed()
+	if now < m.estimate.expiresAt {
+		return &m.estimate
 	}
-	t.estimate.expiresAt = now + t.tuning.EstimateLifetime
-	t.answered = slices.DeleteFunc(t.answered, func(source *instance) bool {
-		source.isListed = now-source.answeredAt < t.tuning.DistanceLifetime
+	m.estimate.expiresAt = now + m.tuning.EstimateLifetime
+	m.answered = slices.DeleteFunc(m.answered, func(source *Record) bool {
+		source.isListed = now-source.answeredAt < m.tuning.DistanceLifetime
 		return !source.isListed
 	})
-	distances := t.listSamples(func(source *instance) (time.Duration, bool) {
-		return source.minRoundTrip, now-source.measuredAt < t.tuning.DistanceLifetime
+	distances := m.listSamples(func(source *Record) (time.Duration, bool) {
+		return source.minRoundTrip, now-source.measuredAt < m.tuning.DistanceLifetime
 	})
-	t.estimate.propagation = distances.FindQuantile(2, 3)
-	excesses := t.listSamples(func(source *instance) (time.Duration, bool) {
-		return source.roundTrip - source.minRoundTrip, t.hasRecentSample(source)
+	m.estimate.propagation = distances.FindQuantile(2, 3)
+	excesses := m.listSamples(func(source *Record) (time.Duration, bool) {
+		return source.roundTrip - source.minRoundTrip, m.hasRecentSample(source)
 	})
 	if len(excesses) > 0 {
-		t.estimate.probeQueueing = min(excesses.FindMedian(), t.tuning.MaxQueueing)
+		m.estimate.probeQueueing = min(excesses.FindMedian(), m.tuning.MaxQueueing)
 	}
-	t.estimate.queueing = max(t.estimate.probeQueueing, t.ctx.GetLag())
-	return &t.estimate
+	m.estimate.queueing = max(m.estimate.probeQueueing, m.ctx.GetLag())
+	return &m.estimate
 }
 
 // listSamples returns at most one sample for each validator that has recently answered a probe, however
 // many instances it runs. getValue reports whether the instance has a value.
-func (t *Table) listSamples(getValue func(*instance) (time.Duration, bool)) (samples quantile.Samples[time.Duration]) {
-	for _, source := range t.answered {
-		if node := source.peer.Node; source.roundTrip > 0 && t.getStake(node) > 0 {
-			if value, hasValue := getValue(source); hasValue && (!t.hasPairs() || t.findPreferred(node) == source) {
-				samples.Add(value, t.getStake(node))
+func (m *Timing) listSamples(getValue func(*Record) (time.Duration, bool)) (samples quantile.Samples[time.Duration]) {
+	t := m.table
+	for _, source := range m.answered {
+		if node := source.Peer.Node; source.roundTrip > 0 && t.GetStake(node) > 0 {
+			if value, hasValue := getValue(source); hasValue && (!t.Pairs.hasPairs() || t.FindPreferredRecord(node) == source) {
+				samples.Add(value, t.GetStake(node))
 			}
 		}
 	}
@@ -115,43 +124,55 @@ func (t *Table) listSamples(getValue func(*instance) (time.Duration, bool)) (sam
 }
 
 // TypicalRoundTrip returns the time within which a quorum has recently answered. It is capped.
-func (t *Table) TypicalRoundTrip() time.Duration {
-	estimate := t.estimateNetwork()
+func (m *Timing) TypicalRoundTrip() time.Duration {
+	estimate := m.estimateNetwork()
 	return estimate.propagation + estimate.queueing
 }
 
 // TypicalPropagation is TypicalRoundTrip without the queueing, so overload does not raise it.
-func (t *Table) TypicalPropagation() time.Duration { return t.estimateNetwork().propagation }
+func (m *Timing) TypicalPropagation() time.Duration { return m.estimateNetwork().propagation }
 
 // IsCongested reports whether the probes of most of the stake wait for a link or a core. A late
 // message then says little about its sender or its path.
-func (t *Table) IsCongested() bool { return t.estimateNetwork().queueing >= t.tuning.CongestedQueueing }
+func (m *Timing) IsCongested() bool {
+	return m.estimateNetwork().queueing >= m.tuning.CongestedQueueing
+}
+
+// getSlowRoundTrip does not count the distance of a remote validator against it.
+func (m *Timing) getSlowRoundTrip(target *Record) time.Duration {
+	estimate := m.estimateNetwork()
+	return m.tuning.SlowMargin + 2*max(estimate.propagation, target.minRoundTrip) + 3*estimate.queueing
+}
+
+// GetTypicalSlowRoundTrip returns the round trip above which a validator at the typical distance is Slow.
+func (m *Timing) GetTypicalSlowRoundTrip() time.Duration { return m.getSlowRoundTrip(&Record{}) }
 
 // EstimateLatency returns the one-way delay to node, with the network's recent queueing.
-func (t *Table) EstimateLatency(node types.NodeID) time.Duration {
-	if t.IsSelf(node) {
+func (m *Timing) EstimateLatency(node types.NodeID) time.Duration {
+	if m.table.IsSelf(node) {
 		return 0
 	}
-	estimate := t.estimateNetwork()
+	estimate := m.estimateNetwork()
 	propagation := estimate.propagation
-	if preferred := t.findPreferred(node); preferred != nil && preferred.minRoundTrip > 0 && t.IsWideArea() {
+	if preferred := m.table.FindPreferredRecord(node); preferred != nil && preferred.minRoundTrip > 0 && m.table.Sites.IsWideArea() {
 		propagation = preferred.minRoundTrip
 	}
 	// The median queueing is less than what a message meets in the burst before a seal.
-	return propagation/2 + min(2*estimate.probeQueueing, t.tuning.MaxBurstQueueing)
+	return propagation/2 + min(2*estimate.probeQueueing, m.tuning.MaxBurstQueueing)
+}
+
+// EstimatePropagation returns the round trip to peer without queueing.
+func (m *Timing) EstimatePropagation(peer wire.Peer) time.Duration {
+	if found := m.table.FindRecord(peer); found != nil && found.minRoundTrip > 0 {
+		return found.minRoundTrip
+	}
+	return m.TypicalPropagation()
 }
 
 // GetTiming returns the last round trip to node, and how far its clock is ahead.
-func (t *Table) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Duration) {
-	if preferred := t.findPreferred(node); preferred != nil {
+func (m *Timing) GetTiming(node types.NodeID) (roundTrip, clockOffset time.Duration) {
+	if preferred := m.table.FindPreferredRecord(node); preferred != nil {
 		return preferred.roundTrip, preferred.clockOffset
 	}
 	return 0, 0
-}
-
-// EstimateClockOffset returns how far the local clock is ahead of the median, by stake, of
-// the validators that have answered a probe.
-func (t *Table) EstimateClockOffset() time.Duration {
-	offsets := t.listSamples(func(source *instance) (time.Duration, bool) { return -source.clockOffset, true })
-	return offsets.FindMedian()
 }

@@ -55,6 +55,18 @@ type Peers interface {
 	MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration))
 }
 
+// NewPeers returns the components of table that implement Peers.
+func NewPeers(table *peers.Table) Peers {
+	return struct {
+		*peers.Table
+		*peers.Deliveries
+		*peers.Detector
+		*peers.Probes
+		*peers.Sites
+		*peers.Timing
+	}{table, table.Deliveries, table.Detector, table.Probes, table.Sites, table.Timing}
+}
+
 // Resolver is used on the loop only.
 type Resolver struct {
 	ctx    *loop.Context

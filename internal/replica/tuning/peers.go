@@ -67,8 +67,8 @@ type Relays struct {
 	// Overdue probes start one search for relays per SiteSearchInterval if a whole site is
 	// suspected, and otherwise per NodeSearchInterval, after a burst that is worth SearchBurst.
 	SiteSearchInterval, NodeSearchInterval, SearchBurst time.Duration
-	// WitnessCount silent validators show that their whole site is unreachable.
-	WitnessCount int
+	// SiteProbeTargetCount silent validators show that their whole site is unreachable.
+	SiteProbeTargetCount int
 	// MaxRelays are tried by a search, and kept for a route. A consensus message goes through
 	// CopyCount of them, and bulk data through one.
 	MaxRelays, CopyCount int
@@ -116,7 +116,7 @@ func newPeers(slot time.Duration) Peers {
 			NodeSearchInterval:     2 * slot,
 			SiteSearchInterval:     slot / 2,
 			SearchBurst:            2 * slot,
-			WitnessCount:           3,
+			SiteProbeTargetCount:   3,
 			MaxRelays:              4,
 			CopyCount:              2,
 			RouteLifetime:          8 * slot,

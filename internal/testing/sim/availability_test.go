@@ -120,7 +120,7 @@ func TestSurveyReachesAllValidators(t *testing.T) {
 
 func seesLiveQuorum(h *Host) bool {
 	set := h.Replica().Chain.Registry().Set
-	return set.IsQuorum(set.SumStake(h.Replica().Peers.ListValidators(peers.Behind)))
+	return set.IsQuorum(set.SumStake(h.Replica().Peers.Detector.ListValidators(peers.Behind)))
 }
 
 func TestSilentPartitionIsReportedAsNoQuorum(t *testing.T) {

@@ -22,7 +22,7 @@ func (p *process) updateDialPlan() {
 	if state.plan = p.replica.BuildDialPlan(); state.surveyedAt == nil {
 		state.surveyedAt = map[types.NodeID]time.Duration{}
 	}
-	isConnected := func(node types.NodeID) bool { return len(p.replica.Peers.ListInstances(node)) > 0 }
+	isConnected := func(node types.NodeID) bool { return len(p.replica.Peers.Pairs.ListInstances(node)) > 0 }
 	maps.DeleteFunc(state.surveyedAt, func(node types.NodeID, _ time.Duration) bool {
 		return !state.plan.IsSurveyed(node) || isConnected(node)
 	})
@@ -65,6 +65,6 @@ func (c *Cluster) dialHosts(running []*Host) {
 
 // isLinkedTo is the connectivity that the promises assume. A connection that nobody has dialed excuses no delay.
 func (h *Host) isLinkedTo(other *Host) bool {
-	isSparse := h.Replica().Peers.IsSparse()
+	isSparse := h.Replica().Peers.Dials.IsSparse()
 	return (h.isConnectedTo(other) && other.isConnectedTo(h)) || (isSparse && canConnect(h, other))
 }

@@ -118,7 +118,7 @@ func startSlowNetwork(t *testing.T) *Script {
 
 func (s *Script) requireBlocksAfterASkipClaim() {
 	faulty := s.Hosts[0]
-	faulty.Replica().Peers.SetLastSkippedView(faulty.View() + 1000)
+	faulty.Replica().Peers.Version4.SetLastSkippedView(faulty.View() + 1000)
 	for range slowBlockCount {
 		height := s.Height()
 		s.WaitWithin(finalityDeadline, "block after the claim", func() bool { return s.Height() > height })

@@ -89,7 +89,7 @@ func (c *Cluster) monitorViews(hosts []*Host) {
 	const minSealDelay = 3 * Slot / 4
 	var expectedViews []types.View
 	c.onTurn = func(p *process) {
-		isSuspending := func(h *Host) bool { return h.Replica().Peers.IsSuspended(p.turn.Leader, peers.DutyLead) }
+		isSuspending := func(h *Host) bool { return h.Replica().Peers.Duties.IsSuspended(p.turn.Leader, peers.DutyLead) }
 		isInTime := p.turn.SealAt-p.Elapsed() >= minSealDelay && p.turn.View != types.FirstView(p.turn.View.Era())
 		if p.host.isCorrect() && p.turn.Leader == p.host.Node && isInTime && !slices.ContainsFunc(hosts, isSuspending) {
 			c.Counters["correct_view"]++
@@ -118,7 +118,7 @@ func (c *Cluster) monitorViews(hosts []*Host) {
 // checkRoundTrip applies only to a leader, because other nodes may have probed mostly faulty stake.
 func (c *Cluster) checkRoundTrip(leader *Host) {
 	maxRoundTrip := 32 * c.config.Latency // The tail of drawDelay is exponential.
-	if roundTrip := leader.Replica().Peers.TypicalRoundTrip(); roundTrip > maxRoundTrip {
+	if roundTrip := leader.Replica().Peers.Timing.TypicalRoundTrip(); roundTrip > maxRoundTrip {
 		c.reportViolation(PropertyRoundTrip, "%v estimates %v, expected at most %v", leader, roundTrip, maxRoundTrip)
 	}
 }

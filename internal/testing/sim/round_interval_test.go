@@ -26,7 +26,7 @@ func TestStandbySuspendsNoCorrectDisseminatorWhileManyAreInUse(t *testing.T) {
 		standby.addTransaction(parseRequest(s.signRandomTransfers(1, false)))
 		s.RunFor(Slot / stepsPerSlot)
 		for _, h := range correct {
-			if standby.Replica().Peers.IsSuspended(h.Node, peers.DutyDisseminate) {
+			if standby.Replica().Peers.Duties.IsSuspended(h.Node, peers.DutyDisseminate) {
 				t.Fatalf("the standby has suspended %v in slot %d", h, step/stepsPerSlot)
 			}
 		}

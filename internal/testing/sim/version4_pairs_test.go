@@ -104,7 +104,7 @@ func TestRelayedPrimaryDoesNotDisplaceAConnectedInstanceThatVotes(t *testing.T) 
 	primary, validator := s.Hosts[0], s.Hosts[2]
 	standby := s.registerPairs(0)[0]
 	prefersInstance := func(h *Host) bool {
-		peer, _ := validator.Replica().Peers.FindReachable(0)
+		peer, _ := validator.Replica().Peers.Routes.FindReachable(0)
 		return peer == h.Replica().Peers.SelfPeer()
 	}
 	s.resetLink([]*Host{primary}, []*Host{validator, standby})

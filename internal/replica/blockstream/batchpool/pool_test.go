@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -21,8 +22,9 @@ func newTestPool() *Pool {
 	keys := testnet.New(testnet.Config{Stakes: slices.Repeat([]uint64{1000}, testValidatorCount)})
 	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
 	ctx := looptest.NewNetwork(1, keys.Genesis, keys.Scheme).AddNode(0).Context
-	table := peers.NewTable(ctx, 1, peers.Keys{Own: keys.TransportKeys[0], FindPublicKey: keys.FindTransportKey})
-	fetches := resolver.New(ctx, table, func() bool { return false })
+	table := peers.NewTable(ctx, 1)
+	relay.AttachRouter(ctx, table, relay.Keys{Own: keys.TransportKeys[0], FindPublicKey: keys.FindTransportKey})
+	fetches := resolver.New(ctx, resolver.NewPeers(table), func() bool { return false })
 	p := New(ctx, broadcast.NewRepairer(broadcast.New(ctx, table, keys.TransportKeys[0]), fetches), registry, nil)
 	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.DrawSeed, registry)})
 	return p

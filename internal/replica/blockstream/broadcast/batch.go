@@ -127,7 +127,7 @@ func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape S
 func (b *Broadcaster) encodeBatch(message batchMessage) item {
 	sizeBytes := len(message.transactions)
 	// At one site, small blocks cost more to decompress than to send.
-	isWorthwhile := b.peers.IsWideArea() || b.ctx.LastBlockBytes >= b.tuning.MinPeakBytes
+	isWorthwhile := b.peers.Sites.IsWideArea() || b.ctx.LastBlockBytes >= b.tuning.MinPeakBytes
 	if current := b.dictionaries.getCurrent(); current != nil && isWorthwhile && sizeBytes >= b.tuning.MinCompressedBytes {
 		if compressed := current.compressContent(b.dictionaries.buffer, &message); compressed != nil {
 			message.transactions, b.dictionaries.buffer = compressed, compressed

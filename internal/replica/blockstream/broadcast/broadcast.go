@@ -111,7 +111,7 @@ func (b *Broadcaster) GetLeaderRelays() types.Bitmap { return b.leaderRelays[0] 
 func (b *Broadcaster) listHealthy() types.Bitmap {
 	if now := b.ctx.Elapsed(); now >= b.healthyExpiresAt {
 		b.healthy, b.healthyExpiresAt = nil, now+b.tuning.PublishMargin
-		for node := range b.peers.ListRelays().All() {
+		for node := range b.peers.Version4.ListRelays().All() {
 			if !b.ctx.IsBlocked(node) {
 				b.healthy.Add(node)
 			}
@@ -121,7 +121,7 @@ func (b *Broadcaster) listHealthy() types.Bitmap {
 }
 
 func (b *Broadcaster) listChildren(path *route, key Key, self types.NodeID) []types.NodeID {
-	if set := b.turn.Set; !b.peers.IsSparse() {
+	if set := b.turn.Set; !b.peers.Dials.IsSparse() {
 		return path.listFullMeshChildren(set, selectVersion4Hubs(set, b.peers.ListByStake()), key, self)
 	}
 	return path.listChildren(b.peers.Demand.Graph(), b.turn.Set, key, self)
@@ -131,7 +131,7 @@ func (b *Broadcaster) relayItem(key Key, relayed item, path *route) {
 	if self, isRegistered := b.peers.Self(); isRegistered {
 		for _, child := range b.listChildren(path, key, self) {
 			// What is queued for a silent peer would compete with its catch-up when it returns.
-			if !b.peers.IsSilentOnAllPaths(child) {
+			if !b.peers.Routes.IsSilentOnAllPaths(child) {
 				b.peers.SendTo(child, relayed.kind, relayed.encoded)
 			}
 		}

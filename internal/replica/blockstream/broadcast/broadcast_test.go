@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -54,7 +55,8 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		others = append(others, &testNode{Node: network.AddNode(index)})
 	}
 	for index, node := range others {
-		table := peers.NewTable(node.Context, node.Peer.Instance, peers.Keys{
+		table := peers.NewTable(node.Context, node.Peer.Instance)
+		relay.AttachRouter(node.Context, table, relay.Keys{
 			Own: keys.TransportKeys[index], FindPublicKey: keys.FindTransportKey,
 		})
 		table.SetSelf(node.Peer.Node)
@@ -63,7 +65,7 @@ func startValidators() (network *looptest.Network, leader *testNode, others []*t
 		for _, peer := range node.ListConnected() {
 			table.Add(peer)
 		}
-		repairer := NewRepairer(New(node.Context, table, keys.TransportKeys[index]), resolver.New(node.Context, table, func() bool { return false }))
+		repairer := NewRepairer(New(node.Context, table, keys.TransportKeys[index]), resolver.New(node.Context, resolver.NewPeers(table), func() bool { return false }))
 		NewBatchReceiver(repairer, node, nil).HandleRegistry(registry)
 		node.broadcaster = NewStreamReceiver(repairer, node)
 		node.broadcaster.HandleTurn(turn)
@@ -228,7 +230,7 @@ func TestStalledOfferersDelayOnlyTheFirstFetch(t *testing.T) {
 // The second offerer has just failed another request, so it does not count as stalled yet.
 func TestSecondRequestSkipsAFailingOfferer(t *testing.T) {
 	network, leader, others := startValidators()
-	leader.broadcaster.peers.FindDelivery(others[1].Peer).RecordFailure(network.Elapsed(), leader.Context.Slot)
+	leader.broadcaster.peers.Deliveries.FindDelivery(others[1].Peer).RecordFailure(network.Elapsed(), leader.Context.Slot)
 	requireFetchesFromLastOfferer(t, network, leader, others[:3], 4)
 }
 

@@ -92,14 +92,14 @@ func (r *Repairer) sendInquiry(items []*missingItem) {
 func (r *Repairer) selectInquiredPeers() (selected []wire.Peer) {
 	self, _ := r.peers.Self()
 	if site := r.sites.findSite(self); site != noSite {
-		near := slices.Collect(r.sites[site].Intersect(r.listHealthy()).Intersect(r.peers.ListAnswering()).All())
+		near := slices.Collect(r.sites[site].Intersect(r.listHealthy()).Intersect(r.peers.Detector.ListAnswering()).All())
 		for range min(len(near), r.tuning.InquiredPeerCount/2) {
 			if peer, isConnected := r.peers.FindPreferred(near[r.ctx.Random().IntN(len(near))]); isConnected {
 				addIfAbsent(&selected, peer)
 			}
 		}
 	}
-	for _, peer := range r.peers.SampleLive(r.tuning.InquiredPeerCount - len(selected)) {
+	for _, peer := range r.peers.Detector.SampleLive(r.tuning.InquiredPeerCount - len(selected)) {
 		addIfAbsent(&selected, peer)
 	}
 	return selected

@@ -154,7 +154,7 @@ func (r *Repairer) cancelRepairs(isCanceled func(*missingItem) bool) {
 
 // getRepairDelay is the time that an inquiry and its request normally take.
 func (r *Repairer) getRepairDelay() time.Duration {
-	return r.tuning.ProcessingDelay + 2*r.peers.TypicalRoundTrip()
+	return r.tuning.ProcessingDelay + 2*r.peers.Timing.TypicalRoundTrip()
 }
 
 // Expect fetches the item with key, which the leader of view has named, unless its tree
@@ -221,7 +221,7 @@ func (r *Repairer) isNamed(key Key) bool {
 
 // addOfferer also acts on a repeated offer, because listSources may have admitted another source since.
 func (r *Repairer) addOfferer(missing *missingItem, peer wire.Peer) {
-	if addIfAbsent(&missing.offerers, peer) && r.peers.IsStalled(peer) {
+	if addIfAbsent(&missing.offerers, peer) && r.peers.Deliveries.IsStalled(peer) {
 		missing.stalledCount++
 	}
 	r.fetchItem(missing)
@@ -244,7 +244,7 @@ func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 			missing.offerers[first], missing.offerers[replacement] = offerers[index], offerers[0]
 			return offerers[index : index+1]
 		}
-		if delay := missing.offeredAt + r.peers.TypicalRoundTrip() - r.ctx.Elapsed(); delay > 0 && len(missing.offerers) < len(missing.inquired) {
+		if delay := missing.offeredAt + r.peers.Timing.TypicalRoundTrip() - r.ctx.Elapsed(); delay > 0 && len(missing.offerers) < len(missing.inquired) {
 			r.ctx.After(delay, missing.task.RefreshSources)
 			return nil
 		}
@@ -260,7 +260,7 @@ func (r *Repairer) listSources(missing *missingItem) []wire.Peer {
 func (r *Repairer) sortFailingLast(task *resolver.Task, offerers []wire.Peer) []wire.Peer {
 	var asked, serving, failing []wire.Peer
 	for _, peer := range offerers {
-		switch delivery := r.peers.FindDelivery(peer); {
+		switch delivery := r.peers.Deliveries.FindDelivery(peer); {
 		case task.HasAsked(peer.Node):
 			asked = append(asked, peer)
 		case delivery != nil && delivery.UnservedSince == 0:
@@ -275,12 +275,12 @@ func (r *Repairer) sortFailingLast(task *resolver.Task, offerers []wire.Peer) []
 // hasBacklog reports whether the open requests to peer take half of the resolver's minimum window. A faulty
 // validator that offers every item first, and serves none, would otherwise occupy all of it.
 func (r *Repairer) hasBacklog(peer wire.Peer) bool {
-	delivery := r.peers.FindDelivery(peer)
+	delivery := r.peers.Deliveries.FindDelivery(peer)
 	return delivery != nil && 2*delivery.PendingBytes >= r.ctx.Tuning().Fetch.MinWindowBytes
 }
 
 func (r *Repairer) canReplaceFirstOfferer(peer wire.Peer) bool {
-	delivery := r.peers.FindDelivery(peer)
+	delivery := r.peers.Deliveries.FindDelivery(peer)
 	return delivery != nil && delivery.FailureCount == 0 && !r.hasBacklog(peer)
 }
 

@@ -40,7 +40,7 @@ func (b *Broadcaster) refreshSites() {
 	byLandmark := make(siteList, peers.MaxLandmarks+1)
 	validators, answerCount := b.turn.Set.Validators(), 0
 	for position := range validators {
-		if landmark, isKnown := b.peers.GetLandmark(validators[position].Index); isKnown {
+		if landmark, isKnown := b.peers.Sites.GetLandmark(validators[position].Index); isKnown {
 			byLandmark[landmark].Add(validators[position].Index)
 			answerCount++
 		}
@@ -50,7 +50,7 @@ func (b *Broadcaster) refreshSites() {
 	}
 	sites := slices.DeleteFunc(byLandmark[peers.NoLandmark+1:], func(site types.Bitmap) bool { return site.Count() < minSiteValidators })
 	slices.SortStableFunc(sites, func(left, right types.Bitmap) int { return cmp.Compare(right.Count(), left.Count()) })
-	if b.sites = sites[:min(len(sites), maxSites)]; !b.peers.IsWideArea() {
+	if b.sites = sites[:min(len(sites), maxSites)]; !b.peers.Sites.IsWideArea() {
 		b.sites = nil
 	}
 }

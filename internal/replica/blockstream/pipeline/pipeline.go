@@ -86,7 +86,7 @@ func (p *Pipeline) HandleFinalized(*ledger.Finalized) { p.finalizedAt = p.ctx.El
 // HandleTurn abandons the own block and the streams of views that have passed.
 func (p *Pipeline) HandleTurn(turn schedule.Turn) {
 	if p.turn.Schedule == nil || p.turn.Set != turn.Set {
-		p.peers.SetLandmarks(turn.DrawDisseminators(0))
+		p.peers.Sites.SetLandmarks(turn.DrawDisseminators(0))
 	}
 	if turn.View != p.turn.View || turn.Leader != p.turn.Leader {
 		p.production = nil

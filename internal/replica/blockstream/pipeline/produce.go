@@ -97,7 +97,7 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 			}
 		})
 	}
-	for delay := sealDelay - p.tuning.ProcessingDelay - p.peers.TypicalPropagation(); delay > 0; delay -= p.tuning.OrderInterval {
+	for delay := sealDelay - p.tuning.ProcessingDelay - p.peers.Timing.TypicalPropagation(); delay > 0; delay -= p.tuning.OrderInterval {
 		runAfter(delay, func() { current.isDue = true })
 	}
 	// A leader that took over late announces the waiting batches at once.
@@ -106,13 +106,13 @@ func (p *Pipeline) scheduleParts(current *production, sealDelay time.Duration) {
 		runAfter(p.tuning.FirstReportTimeout, func() { current.isDue = true })
 	}
 	// Probes and their answers are a third of a leader's messages, so it sends none that come too late.
-	if !p.peers.IsCongested() || sealDelay > p.tuning.SealProbeMargin {
+	if !p.peers.Timing.IsCongested() || sealDelay > p.tuning.SealProbeMargin {
 		p.probeValidators(current)
 	}
 	// The last batches have no time for repairs, so their trees need fresh probes.
-	if delay := sealDelay - p.tuning.SealProbeMargin - 4*p.peers.TypicalPropagation(); delay > 0 {
+	if delay := sealDelay - p.tuning.SealProbeMargin - 4*p.peers.Timing.TypicalPropagation(); delay > 0 {
 		runAfter(delay, func() {
-			if !p.peers.IsCongested() {
+			if !p.peers.Timing.IsCongested() {
 				p.probeValidators(current)
 			}
 		})
@@ -128,7 +128,7 @@ func (p *Pipeline) probeValidators(current *production) {
 	for chunk := range slices.Chunk(byStake, max(len(byStake)/maxChunkCount+1, minChunkSize)) {
 		p.ctx.After(delay, func() {
 			if p.production == current && !current.isSealed {
-				p.peers.Probe(chunk...)
+				p.peers.Probes.Probe(chunk...)
 			}
 		})
 		delay += p.tuning.HeartbeatInterval / maxChunkCount

@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/resolver"
 	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -21,10 +22,11 @@ func newTestPipeline() (*Pipeline, *looptest.Network) {
 	registry := testnet.Must(ledger.New(keys.Genesis, keys.Scheme)).Registry()
 	network := looptest.NewNetwork(1, keys.Genesis, keys.Scheme)
 	ctx, key := network.AddNode(0).Context, keys.TransportKeys[0]
-	table := peers.NewTable(ctx, 1, peers.Keys{Own: key, FindPublicKey: keys.FindTransportKey})
+	table := peers.NewTable(ctx, 1)
+	relay.AttachRouter(ctx, table, relay.Keys{Own: key, FindPublicKey: keys.FindTransportKey})
 	table.SetFinalized(0, registry.Set)
 	table.Add(network.AddNode(1).Peer)
-	repairer := broadcast.NewRepairer(broadcast.New(ctx, table, key), resolver.New(ctx, table, nil))
+	repairer := broadcast.NewRepairer(broadcast.New(ctx, table, key), resolver.New(ctx, resolver.NewPeers(table), nil))
 	p := New(ctx, Dependencies{Peers: table, Repairer: repairer, Batches: batchpool.New(ctx, repairer, registry, nil)})
 	p.HandleTurn(schedule.Turn{Schedule: schedule.New(keys.DrawSeed, registry), View: 5, Leader: 1})
 	return p, network

@@ -62,7 +62,7 @@ func (p *Pipeline) isWaitingForIDs() bool {
 	if len(p.missingIDViews) == 0 {
 		return false
 	}
-	set, live := p.turn.Set, p.peers.ListValidators(peers.Behind)
+	set, live := p.turn.Set, p.peers.Detector.ListValidators(peers.Behind)
 	registry := p.chain.Registry()
 	var approvers types.Bitmap
 	for node := range live.All() {

@@ -45,7 +45,7 @@ func (p *Pipeline) watchOrder(r *reception) {
 
 // getOrderDelay is how long a correct leader takes to order a batch that it holds.
 func (p *Pipeline) getOrderDelay() time.Duration {
-	return p.tuning.OrderInterval + 2*p.peers.TypicalRoundTrip()
+	return p.tuning.OrderInterval + 2*p.peers.Timing.TypicalRoundTrip()
 }
 
 func (p *Pipeline) getTipAge() time.Duration {

@@ -15,6 +15,14 @@ type Connections interface {
 	IsConnected(peer wire.Peer) bool
 }
 
+// NewConnections returns the components of table that implement Connections.
+func NewConnections(table *peers.Table) Connections {
+	return struct {
+		*peers.Table
+		*peers.Pairs
+	}{table, table.Pairs}
+}
+
 // Process is an instance with its last notice, which is nil until one has arrived.
 type Process struct {
 	peers.Instance

@@ -31,6 +31,18 @@ type Detector interface {
 	ListByStake() []types.NodeID
 }
 
+// NewDetector returns the components of table that implement Detector.
+func NewDetector(table *peers.Table) Detector {
+	return struct {
+		*peers.Table
+		*peers.Detector
+		*peers.Duties
+		*peers.Probes
+		*peers.Sites
+		*peers.Timing
+	}{table, table.Detector, table.Duties, table.Probes, table.Sites, table.Timing}
+}
+
 // Input is the state of a validator that can vote, when Advance is called.
 type Input struct {
 	Now time.Duration

@@ -68,7 +68,7 @@ func (p *Process) recordStandbys() {
 	}
 	s.nextScan = now + p.Context.Tuning().Recovery.SendInterval
 	previousCount := len(s.seenAt)
-	for _, node := range p.Peers.ListStandbys() {
+	for _, node := range p.Peers.Version4.ListStandbys() {
 		s.seenAt[node] = s.blockCount
 	}
 	if len(s.seenAt) != previousCount {
@@ -140,7 +140,7 @@ func (p *Process) measureEventGap() time.Duration {
 func (p *Process) CheckContinuity() {
 	state, now, role, slot := &p.continuity, p.Context.Elapsed(), p.Peers.Role(), p.Context.Slot
 	isPaused, isInPairedQuorum := p.measureEventGap() > slot, p.Engine.GetTurn().Set.IsQuorum(p.sumPairedStake())
-	if !isInPairedQuorum || !role.CanVote() || p.Peers.IsQuorumResponsive() || p.Peers.IsQuorumVoting() {
+	if !isInPairedQuorum || !role.CanVote() || p.Peers.Detector.IsQuorumResponsive() || p.Peers.Detector.IsQuorumVoting() {
 		state.quorumSeenAt = now
 	}
 	switch {

@@ -72,7 +72,7 @@ func Open(dependencies Dependencies, isCurrent bool, lastSignedView *types.View)
 	ctx := dependencies.Context
 	p := &Process{
 		Dependencies: dependencies, isCurrent: isCurrent,
-		recovery: New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), dependencies.Peers),
+		recovery: New(ctx.Slot, &ctx.Tuning().Recovery, ctx.Random(), NewConnections(dependencies.Peers)),
 		replies:  replies{latest: map[types.NodeID]receivedQuery{}, unanswered: map[wire.Peer]protocol.Nonce{}},
 	}
 	if isCurrent {
@@ -120,7 +120,7 @@ func (p *Process) MustSkip(view types.View) bool { return p.recovery.MustSkip(vi
 // False claims end only a view that their senders could fail anyway.
 func (p *Process) IsViewBlocked() bool {
 	turn := p.Engine.GetTurn()
-	skipping := p.Peers.ListSkipping(turn.View)
+	skipping := p.Peers.Version4.ListSkipping(turn.View)
 	return skipping.Has(turn.Leader) || turn.Set.ExceedsThird(turn.Set.SumStake(skipping))
 }
 
@@ -151,11 +151,11 @@ const soleValidatorWait = 2 * time.Second
 func (p *Process) buildInput() Input {
 	self, _ := p.Peers.Self()
 	turn, isValidator, now := p.Engine.GetTurn(), p.Engine.IsValidator(), p.Context.Elapsed()
-	isSole := len(turn.Set.Validators()) == 1 && now >= soleValidatorWait && p.Peers.FindMaxHeight() <= p.Status.GetHeight()
+	isSole := len(turn.Set.Validators()) == 1 && now >= soleValidatorWait && p.Peers.Claims.FindMaxHeight() <= p.Status.GetHeight()
 	return Input{
-		Now: now, Role: p.Peers.Role(), Self: self, Turn: turn, Status: p.Status, RoundTrip: p.Peers.TypicalRoundTrip(),
+		Now: now, Role: p.Peers.Role(), Self: self, Turn: turn, Status: p.Status, RoundTrip: p.Peers.Timing.TypicalRoundTrip(),
 		IsValidator: isValidator, IsCurrent: isValidator && p.isCurrent, NeedsOtherReplier: p.needsDigestCheck() && !isSole,
-		Pairs: p.pairs, MustYield: p.Engine.IsDiskHung() && p.Peers.HasReadyStandby(),
+		Pairs: p.pairs, MustYield: p.Engine.IsDiskHung() && p.Peers.Version4.HasReadyStandby(),
 	}
 }
 
@@ -187,8 +187,8 @@ func (p *Process) Advance() {
 		in.NextSet = p.findNextSet(in)
 		// The other validators then lack the stake to select one instance with `duplicate` (rule V4).
 		if in.IsValidator && in.Turn.Set.IsQuorum(in.Turn.Set.Find(in.Self).Stake) {
-			in.InstanceRoleAge = p.Peers.ProbeOwnInstances()
-			in.HasPrecedingInstance = p.Peers.HasPrecedingInstance()
+			in.InstanceRoleAge = p.Peers.Pairs.ProbeOwnInstances()
+			in.HasPrecedingInstance = p.Peers.Version4.HasPrecedingInstance()
 		}
 	}
 	p.answerDeferredQueries()
@@ -200,10 +200,10 @@ func (p *Process) Advance() {
 		} else {
 			p.Context.Send(peer, wire.KindQuery, actions.Query)
 		}
-		p.Peers.CheckPair(peer.Node)
+		p.Peers.Pairs.CheckPair(peer.Node)
 	}
 	if len(actions.Unreachable) > 0 {
-		p.Peers.SearchRoutes(actions.Unreachable)
+		p.Peers.Routes.SearchRoutes(actions.Unreachable)
 		p.Engine.AdvanceBy(in.Now + p.Context.Tuning().Recovery.RestartDelay)
 	}
 }
@@ -219,7 +219,7 @@ func (p *Process) setRole(role peers.Role) {
 	if p.digestView = nil; role != peers.RoleRecovering {
 		p.setCurrent(role == peers.RoleActive)
 	}
-	p.Peers.SetLastSkippedView(p.recovery.GetLastSkippedView())
+	p.Peers.Version4.SetLastSkippedView(p.recovery.GetLastSkippedView())
 	p.Engine.SetRole(role)
 }
 
@@ -236,7 +236,7 @@ func (p *Process) IsBlocked() bool {
 	if !isRecovering || p.Context.Elapsed() <= p.Context.Tuning().Recovery.ResendInterval {
 		return false
 	}
-	return !p.Peers.IsQuorumResponsive() || max(p.Engine.GetMissingHeights()) > p.Status.GetHeight()+maxLagBlocks
+	return !p.Peers.Detector.IsQuorumResponsive() || max(p.Engine.GetMissingHeights()) > p.Status.GetHeight()+maxLagBlocks
 }
 
 // Confirm gives the process current state, by its operator's statement.

@@ -20,6 +20,15 @@ type Connections interface {
 	IsActive(node types.NodeID) bool
 }
 
+// NewConnections returns the components of table that implement Connections.
+func NewConnections(table *peers.Table) Connections {
+	return struct {
+		*peers.Table
+		peers.Routes
+		*peers.Claims
+	}{table, table.Routes, table.Claims}
+}
+
 // Input is the state of the process when an event occurs.
 type Input struct {
 	Now time.Duration

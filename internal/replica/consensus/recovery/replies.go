@@ -28,7 +28,7 @@ type replies struct {
 
 // CheckSender calls accept unless rule V4 prefers another instance of sender's key.
 func (p *Process) CheckSender(sender wire.Peer, nonce protocol.Nonce, accept func()) {
-	p.Peers.CheckInstance(sender, accept, func() { p.Context.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
+	p.Peers.Pairs.CheckInstance(sender, accept, func() { p.Context.Send(sender, wire.KindDuplicate, codec.Encode(&nonce)) })
 }
 
 // HandleQuery takes a query.

@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
@@ -44,6 +45,16 @@ type Peers interface {
 	// RequestAll has the node dial all others, and reports whether any dial may still be in progress.
 	RequestAll() (isDialing bool)
 	IsSparse() bool
+}
+
+// NewPeers returns the components of table that implement Peers.
+func NewPeers(table *peers.Table) Peers {
+	return struct {
+		*peers.Table
+		*peers.Claims
+		*peers.Detector
+		*peers.Dials
+	}{table, table.Claims, table.Detector, table.Dials}
 }
 
 // Enforcer is used on the loop only, except for Votes.

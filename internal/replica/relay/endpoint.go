@@ -1,5 +1,3 @@
-// Package relay passes messages between two validators through a third, in signed envelopes.
-// Package peers decides when and through whom.
 package relay
 
 import (
@@ -39,8 +37,8 @@ type Node interface {
 	IsSelf(node types.NodeID) bool
 	FindPreferred(node types.NodeID) (wire.Peer, bool)
 	IsValidator(node types.NodeID) bool
-	// GetHeight returns the finalized height.
-	GetHeight() uint64
+	// FinalizedHeight returns the finalized height.
+	FinalizedHeight() uint64
 	// FindPath returns a function that sends to destination, or nil if that is unreachable.
 	FindPath(destination wire.Peer) func(kind wire.Kind, payload []byte)
 	// HandleRelayed takes the first valid copy of an envelope for this process. An error blocks its origin.
@@ -53,11 +51,11 @@ type Endpoint struct {
 	node    Node
 	tuning  *tuning.Relays
 	keys    Keys
-	remotes map[types.NodeID]*remote
+	traffic map[types.NodeID]*validatorTraffic
 }
 
-// remote is what an Endpoint knows about one validator.
-type remote struct {
+// validatorTraffic has the sequence numbers and budgets of the envelopes from, to and through one validator.
+type validatorTraffic struct {
 	lastSequence uint64
 	windows      []replayWindow
 	// forwardedFrom and forwardedTo pace what this node forwards as a relay.
@@ -69,18 +67,18 @@ type remote struct {
 // NewEndpoint registers the handlers of envelopes.
 func NewEndpoint(ctx *loop.Context, node Node, keys Keys) *Endpoint {
 	e := &Endpoint{
-		ctx: ctx, node: node, tuning: &ctx.Tuning().Peers.Relays, keys: keys, remotes: map[types.NodeID]*remote{},
+		ctx: ctx, node: node, tuning: &ctx.Tuning().Peers.Relays, keys: keys, traffic: map[types.NodeID]*validatorTraffic{},
 	}
 	ctx.HandlePayload(wire.KindEnvelope, e.handleEnvelope)
 	ctx.HandlePayload(wire.KindBulkEnvelope, e.handleEnvelope)
 	return e
 }
 
-func (e *Endpoint) getRemote(node types.NodeID) *remote {
-	if e.remotes[node] == nil {
-		e.remotes[node] = new(remote)
+func (e *Endpoint) getTraffic(node types.NodeID) *validatorTraffic {
+	if e.traffic[node] == nil {
+		e.traffic[node] = new(validatorTraffic)
 	}
-	return e.remotes[node]
+	return e.traffic[node]
 }
 
 // IsBulk reports whether kind yields to consensus messages.
@@ -95,15 +93,15 @@ func getEnvelopeKind(kind wire.Kind) wire.Kind {
 
 // Send signs one envelope, and sends it through each of relays whose budget allows that.
 func (e *Endpoint) Send(destination wire.Peer, kind wire.Kind, payload []byte, relays ...wire.Peer) {
-	target := e.getRemote(destination.Node)
+	target := e.getTraffic(destination.Node)
 	relays = slices.DeleteFunc(slices.Clone(relays), func(relay wire.Peer) bool {
-		return !e.tryChargeBudgets(&e.getRemote(relay.Node).sentThrough, &target.sentTo, len(payload))
+		return !e.tryChargeBudgets(&e.getTraffic(relay.Node).sentThrough, &target.sentTo, len(payload))
 	})
 	if len(relays) == 0 {
 		return
 	}
 	target.lastSequence++
-	height := e.node.GetHeight()
+	height := e.node.FinalizedHeight()
 	message := &Envelope{Payload: payload, Header: Header{
 		Origin: e.node.SelfPeer(), Destination: destination,
 		Sequence: target.lastSequence, Height: height, Kind: kind,
@@ -151,7 +149,7 @@ func (e *Endpoint) forwardEnvelope(message *Envelope, encoded []byte) {
 	if message.Kind == wire.KindQuery && preferred != message.Origin {
 		return
 	}
-	from, to := &e.getRemote(message.Origin.Node).forwardedFrom, &e.getRemote(message.Destination.Node).forwardedTo
+	from, to := &e.getTraffic(message.Origin.Node).forwardedFrom, &e.getTraffic(message.Destination.Node).forwardedTo
 	if send := e.node.FindPath(message.Destination); send != nil && e.tryChargeBudgets(from, to, len(encoded)) {
 		send(getEnvelopeKind(message.Kind), encoded)
 	}
@@ -171,12 +169,12 @@ func (e *Endpoint) tryChargeBudgets(first, second *ratelimit.Budget, sizeBytes i
 }
 
 func (e *Endpoint) isExpired(height uint64) bool {
-	ownHeight := e.node.GetHeight()
+	ownHeight := e.node.FinalizedHeight()
 	return height < ownHeight-min(ownHeight, e.tuning.EnvelopeLifetimeBlocks)
 }
 
 // countOtherInstances returns the number of source's instances, except instanceID, that are not idle.
-func (e *Endpoint) countOtherInstances(source *remote, instanceID uint64) (count int) {
+func (e *Endpoint) countOtherInstances(source *validatorTraffic, instanceID uint64) (count int) {
 	idleBefore := e.ctx.Elapsed() - e.tuning.InstanceIdleTimeout
 	for _, window := range source.windows {
 		if window.instance != instanceID && window.acceptedAt > idleBefore {
@@ -189,7 +187,7 @@ func (e *Endpoint) countOtherInstances(source *remote, instanceID uint64) (count
 // receiveEnvelope charges the origin for the first valid copy, and relay for any other.
 func (e *Endpoint) receiveEnvelope(relay wire.Peer, message *Envelope, droppedCostBytes int) {
 	origin, instanceID := message.Origin, message.Destination.Instance
-	source := e.getRemote(origin.Node)
+	source := e.getTraffic(origin.Node)
 	source.windows = slices.DeleteFunc(source.windows, func(w replayWindow) bool { return e.isExpired(w.height) })
 	index := slices.IndexFunc(source.windows, func(w replayWindow) bool { return w.instance == origin.Instance })
 	isAddressed := instanceID == e.node.SelfPeer().Instance ||

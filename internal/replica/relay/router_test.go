@@ -1,4 +1,4 @@
-package peers
+package relay_test
 
 import (
 	"bytes"
@@ -9,11 +9,15 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/peers/peerstest"
 	"marlowe.example/marrow/internal/replica/relay"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
+
+const slot = peerstest.Slot
 
 const siteCount, siteSize, siteDelay = 3, 5, 40 * time.Millisecond
 
@@ -21,7 +25,7 @@ const siteCount, siteSize, siteDelay = 3, 5, 40 * time.Millisecond
 type threeSites struct {
 	*looptest.Network
 	keys  *testnet.Network
-	nodes []testNode
+	nodes []peerstest.Node
 	// isDropped applies after the delay between sites, and may add to it.
 	isDropped  func(*looptest.Message) bool
 	sentCounts map[wire.Kind]int
@@ -31,9 +35,9 @@ type threeSites struct {
 
 func newThreeSites() *threeSites {
 	keys := testnet.New(testnet.Config{Slot: slot, Stakes: slices.Repeat([]uint64{1000}, siteCount*siteSize)})
-	ids := SortByStake(keys.Genesis.ValidatorSet())
+	ids := peers.SortByStake(keys.Genesis.ValidatorSet())
 	s := &threeSites{keys: keys, sentCounts: map[wire.Kind]int{}, isDropped: cutSites()}
-	s.Network, s.nodes = connectInstances(keys, ids...)
+	s.Network, s.nodes = peerstest.ConnectInstances(keys, ids...)
 	s.Filter = func(m *looptest.Message) bool {
 		if s.sentCounts[m.Kind]++; m.From.Node%siteCount != m.To.Node%siteCount {
 			m.Delay += siteDelay
@@ -53,9 +57,9 @@ func newThreeSites() *threeSites {
 	}
 	for range 2 {
 		for _, node := range s.nodes {
-			node.table.SetLandmarks(ids)
-			node.table.UpdateLandmark()
-			node.table.ProbeValidators()
+			node.Table.Sites.SetLandmarks(ids)
+			node.Table.Sites.UpdateLandmark()
+			node.Table.Probes.ProbeValidators()
 		}
 		s.RunFor(slot)
 	}
@@ -73,8 +77,8 @@ func cutSites(others ...types.NodeID) func(*looptest.Message) bool {
 // broadcastFor lets validator 0 send a share and a batch to everyone, ten times per slot.
 func (s *threeSites) broadcastFor(slotCount int) {
 	for range 10 * slotCount {
-		s.nodes[0].table.Broadcast(wire.KindShares, []byte("load"))
-		s.nodes[0].table.Broadcast(wire.KindBatch, []byte("load"))
+		s.nodes[0].Table.Broadcast(wire.KindShares, []byte("load"))
+		s.nodes[0].Table.Broadcast(wire.KindBatch, []byte("load"))
 		s.RunFor(slot / 10)
 	}
 }
@@ -103,7 +107,7 @@ func (s *threeSites) sendEnvelope(from, to int, encoded []byte) {
 
 func TestMessagesCrossTheThirdSiteFromTheStartOfACutUntilItsEnd(t *testing.T) {
 	s := newThreeSites()
-	table := s.nodes[0].table
+	table := s.nodes[0].Table
 	expectDelivery := func(step string) {
 		t.Helper()
 		table.Broadcast(wire.KindShares, []byte("shares "+step))
@@ -114,13 +118,13 @@ func TestMessagesCrossTheThirdSiteFromTheStartOfACutUntilItsEnd(t *testing.T) {
 				t.Errorf("the %s reached %d validators, expected %d", payload, count, len(s.nodes)-1)
 			}
 		}
-		expectHealth(t, table, step, Healthy)
+		peerstest.ExpectHealth(t, table, step, peers.Healthy)
 	}
 	s.isDropped = cutSites(0)
 	expectDelivery("at the start")
 	for index := 1; index < len(s.nodes); index += siteCount {
 		table.Remove(s.nodes[index].Peer)
-		s.nodes[index].table.Remove(table.self)
+		s.nodes[index].Table.Remove(table.SelfPeer())
 	}
 	s.broadcastFor(10)
 	expectDelivery("after the connections have closed")
@@ -128,7 +132,7 @@ func TestMessagesCrossTheThirdSiteFromTheStartOfACutUntilItsEnd(t *testing.T) {
 	s.isDropped = cutSites()
 	for index := 1; index < len(s.nodes); index += siteCount {
 		table.Add(s.nodes[index].Peer)
-		s.nodes[index].table.Add(table.self)
+		s.nodes[index].Table.Add(table.SelfPeer())
 	}
 	s.broadcastFor(1)
 	clear(s.sentCounts)
@@ -141,12 +145,12 @@ func TestStoppedValidatorIsDownOnTheRelayedPath(t *testing.T) {
 	s := newThreeSites()
 	s.isDropped = cutSites(0)
 	s.broadcastFor(2)
-	if table := s.nodes[0].table; !table.IsSilent(1) || table.IsSilentOnAllPaths(1) {
+	if table := s.nodes[0].Table; !table.Probes.IsSilent(1) || table.Routes.IsSilentOnAllPaths(1) {
 		t.Error("expected validator 1 to be silent on the direct path only")
 	}
 	s.nodes[1].Stop()
 	s.broadcastFor(1)
-	expectHealth(t, s.nodes[0].table, "a stop", Down, Healthy, Healthy, Healthy)
+	peerstest.ExpectHealth(t, s.nodes[0].Table, "a stop", peers.Down, peers.Healthy, peers.Healthy, peers.Healthy)
 }
 
 func TestOnlyPacedSearchesAreRelayedIfNoRelayHelps(t *testing.T) {
@@ -163,7 +167,7 @@ func TestOnlyPacedSearchesAreRelayedIfNoRelayHelps(t *testing.T) {
 		s := newThreeSites()
 		s.isDropped = isDropped
 		s.broadcastFor(slotCount)
-		limits := s.nodes[0].table.tuning.Relays
+		limits := s.nodes[0].Context.Tuning().Peers.Relays
 		// A probe and its answer take two hops each.
 		maxCount := 4 * limits.MaxRelays * int(1+(slotCount*slot+limits.SearchBurst)/limits.SiteSearchInterval)
 		if s.sentCounts[wire.KindEnvelope] > maxCount || s.sentCounts[wire.KindBulkEnvelope] > 0 {
@@ -181,20 +185,29 @@ func TestUnevenDelaysStartNoRelaying(t *testing.T) {
 	s.broadcastFor(2)
 	clear(s.sentCounts)
 	// The estimate of the queueing varies, so a rare search is expected.
-	maxCount := 4 * s.nodes[0].table.tuning.Relays.MaxRelays
+	maxCount := 4 * s.nodes[0].Context.Tuning().Peers.Relays.MaxRelays
 	if s.broadcastFor(20); s.sentCounts[wire.KindEnvelope] > maxCount || s.sentCounts[wire.KindBulkEnvelope] > 0 {
 		t.Errorf("sent %v, expected at most the %d envelopes of one search", s.sentCounts, maxCount)
 	}
 }
 
 func TestSmallValidatorCannotPoseAsAnUnreachableSite(t *testing.T) {
-	for _, landmark := range []Landmark{NoLandmark, 2, MaxLandmarks} {
+	for _, landmark := range []peers.Landmark{peers.NoLandmark, 2, peers.MaxLandmarks} {
 		s := newThreeSites()
-		s.nodes[1].table.landmark = landmark
-		s.nodes[1].table.Probe(0)
+		var landmarks []types.NodeID
+		if landmark != peers.NoLandmark {
+			// Validator 0 is at another site, so validator 1 selects itself.
+			landmarks = append(slices.Repeat([]types.NodeID{0}, int(landmark)-1), 1)
+		}
+		sites := s.nodes[1].Table.Sites
+		sites.SetLandmarks(landmarks)
+		if sites.UpdateLandmark(); sites.GetOwnLandmark() != landmark {
+			t.Fatalf("validator 1 states landmark %d, expected %d", sites.GetOwnLandmark(), landmark)
+		}
+		s.nodes[1].Table.Probes.Probe(0)
 		s.RunFor(slot)
 		s.isDropped = func(m *looptest.Message) bool { return m.From.Node == 1 && m.To.Node == 0 }
-		if s.broadcastFor(4); s.nodes[0].table.router.siteRelays.expiresAt != 0 {
+		if s.broadcastFor(4); s.nodes[0].Router.HasUsedSiteRelays() {
 			t.Errorf("one validator with landmark %d started relaying to its whole site", landmark)
 		}
 	}
@@ -211,7 +224,7 @@ func TestRelayThatForwardsOnlyProbesLosesNoConsensusMessage(t *testing.T) {
 	s.received = nil
 	const messageCount = 50
 	for range messageCount {
-		s.nodes[0].table.SendTo(1, wire.KindShares, []byte("share"))
+		s.nodes[0].Table.SendTo(1, wire.KindShares, []byte("share"))
 		s.RunFor(slot / 5)
 	}
 	if len(s.received) != messageCount {
@@ -246,7 +259,7 @@ func TestFaultyRelayCanOnlyDropMessages(t *testing.T) {
 	if destination.Context.IsBlocked(0) || destination.Context.GetThrottleDelay(0) > 0 {
 		t.Error("the destination blames the origin")
 	}
-	destination.table.SetFinalized(destination.table.tuning.Relays.EnvelopeLifetimeBlocks+1, destination.table.set)
+	destination.Table.SetFinalized(destination.Context.Tuning().Peers.Relays.EnvelopeLifetimeBlocks+1, destination.Table.ValidatorSet())
 	s.sendEnvelope(2, 1, s.signEnvelope(102, wire.KindShares, []byte("share")))
 	if s.RunFor(slot); len(s.received) != 3 {
 		t.Error("an expired envelope was accepted")
@@ -260,7 +273,7 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 	for range 100 {
 		s.sendEnvelope(0, 2, flood)
 	}
-	s.nodes[3].table.router.envelopes.Send(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
+	s.nodes[3].Router.Endpoint().Send(s.nodes[1].Peer, wire.KindBatch, make([]byte, 1<<20), s.nodes[2].Peer)
 	s.RunFor(3 * siteDelay)
 	destination := s.nodes[1]
 	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 ||
@@ -276,14 +289,14 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 func TestFaultyDestinationCannotGetAnOriginThrottledByItsRelay(t *testing.T) {
 	s := newThreeSites()
 	origin, faulty, relay := s.nodes[0], s.nodes[1], s.nodes[2]
-	origin.table.Remove(faulty.Peer)
-	faulty.table.router.envelopes.Send(origin.Peer, wire.KindShares, []byte("share"), relay.Peer)
+	origin.Table.Remove(faulty.Peer)
+	faulty.Router.Endpoint().Send(origin.Peer, wire.KindShares, []byte("share"), relay.Peer)
 	s.RunFor(3 * siteDelay)
 	batch := make([]byte, 1<<20)
 	for range 80 {
-		origin.table.SendTo(faulty.Peer.Node, wire.KindBatch, batch)
+		origin.Table.SendTo(faulty.Peer.Node, wire.KindBatch, batch)
 	}
-	origin.table.router.envelopes.Send(s.nodes[4].Peer, wire.KindShares, []byte("share"), relay.Peer)
+	origin.Router.Endpoint().Send(s.nodes[4].Peer, wire.KindShares, []byte("share"), relay.Peer)
 	s.RunFor(3 * siteDelay)
 	if delay := relay.Context.GetThrottleDelay(origin.Peer.Node); delay > 0 {
 		t.Errorf("the relay throttles the correct origin for %v", delay)
@@ -295,10 +308,11 @@ func TestFaultyDestinationCannotGetAnOriginThrottledByItsRelay(t *testing.T) {
 
 func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 	s := newThreeSites()
-	origin := s.nodes[0].table
+	router := s.nodes[0].Router
+	origin := router.ReplaceEndpoint()
 	for range 100 {
-		origin.self.Instance++
-		origin.router.envelopes.Send(s.nodes[1].Peer, wire.KindShares, []byte("share"), s.nodes[1].Peer)
+		origin.Peer.Instance++
+		router.Endpoint().Send(s.nodes[1].Peer, wire.KindShares, []byte("share"), s.nodes[1].Peer)
 	}
 	if s.RunFor(slot); len(s.received) != relay.MaxReplayWindows {
 		t.Errorf("%d instances were heard, expected %d", len(s.received), relay.MaxReplayWindows)
@@ -307,14 +321,14 @@ func TestFaultyOriginCannotInventManyInstances(t *testing.T) {
 
 func TestIdleInstancesAdmitNewOnesAndKeepTheirReplayWindows(t *testing.T) {
 	s := newThreeSites()
-	origin, destination := s.nodes[0].table, s.nodes[1].Peer
-	firstInstance := origin.self.Instance
+	router, destination := s.nodes[0].Router, s.nodes[1].Peer
+	firstInstance := s.nodes[0].Peer.Instance
 	for range 2 {
 		// A new endpoint repeats the sequence numbers.
-		origin.router.envelopes = relay.NewEndpoint(origin.ctx, relayNode{origin}, Keys{Own: s.keys.TransportKeys[0]})
+		origin := router.ReplaceEndpoint()
 		for index := range uint64(2 * relay.MaxReplayWindows) {
-			origin.self.Instance = firstInstance + index
-			origin.router.envelopes.Send(destination, wire.KindShares, []byte("share"), destination)
+			origin.Peer.Instance = firstInstance + index
+			router.Endpoint().Send(destination, wire.KindShares, []byte("share"), destination)
 			s.RunFor(slot)
 		}
 	}
@@ -334,11 +348,11 @@ func TestFailoverIgnoresRelayedMessages(t *testing.T) {
 		t.Errorf("errors are %v, expected one for each of %v", destination.DispatchErrors, refusedKinds)
 	}
 	s.isDropped = cutSites(0)
-	destination.table.Probe(0)
-	destination.table.checkPreferred(0, func() {})
-	if s.RunFor(slot); destination.table.GetHealth(0) != Healthy || len(destination.Disconnected) != 1 {
+	destination.Table.Probes.Probe(0)
+	destination.Table.Pairs.CheckPreferred(0, func() {})
+	if s.RunFor(slot); destination.Table.Detector.GetHealth(0) != peers.Healthy || len(destination.Disconnected) != 1 {
 		t.Errorf("validator 0 is %v and closed connections are %v, expected healthy and its silent connection",
-			destination.table.GetHealth(0), destination.Disconnected)
+			destination.Table.Detector.GetHealth(0), destination.Disconnected)
 	}
 }
 
@@ -351,7 +365,7 @@ func TestQueriesAndLaterKindsAreRelayed(t *testing.T) {
 		})
 		s.isDropped = cutSites(0)
 		s.broadcastFor(1)
-		s.nodes[0].table.SendTo(1, kind, []byte("payload"))
+		s.nodes[0].Table.SendTo(1, kind, []byte("payload"))
 		if s.RunFor(slot); !isReceived {
 			t.Errorf("%v did not arrive through a relay", kind)
 		}
@@ -360,25 +374,74 @@ func TestQueriesAndLaterKindsAreRelayed(t *testing.T) {
 
 // Each search takes from the budget that a lost validator needs.
 func TestRelayedPrimaryThatAnswersNeedsNoFurtherSearch(t *testing.T) {
-	network, nodes := connectNodes(0, 1, 1, 2)
+	network, nodes := peerstest.ConnectNodes(0, 1, 1, 2)
 	validator, primary, standby := nodes[0], nodes[1], nodes[2]
-	primary.table.SetRole(RoleActive)
-	standby.table.SetRole(RoleStandby)
+	primary.Table.SetRole(peers.RoleActive)
+	standby.Table.SetRole(peers.RoleStandby)
 	network.RunFor(slot)
-	validator.table.Remove(primary.Peer)
-	primary.table.Remove(validator.Peer)
+	validator.Table.Remove(primary.Peer)
+	primary.Table.Remove(validator.Peer)
 	countSearches := func() (searchCount int) {
 		for range 16 {
-			previous := validator.table.router.getRemote(1).nextSearchAt
-			validator.table.Probe(1)
-			if network.RunFor(slot); validator.table.router.getRemote(1).nextSearchAt != previous {
+			previous := validator.Router.GetNextSearchTime(1)
+			validator.Table.Probes.Probe(1)
+			if network.RunFor(slot); validator.Router.GetNextSearchTime(1) != previous {
 				searchCount++
 			}
 		}
 		return searchCount
 	}
 	countSearches()
-	if searchCount := countSearches(); searchCount > 2 || !validator.table.hasRelayedPrimary(1) {
-		t.Errorf("%d searches in 16 slots, and hasRelayedPrimary is %t; expected one per route lifetime of 8 slots, and true", searchCount, validator.table.hasRelayedPrimary(1))
+	if searchCount := countSearches(); searchCount > 2 || !validator.Router.HasRelayedPrimary(1) {
+		t.Errorf("%d searches in 16 slots, and hasRelayedPrimary is %t; expected one per route lifetime of 8 slots, and true", searchCount, validator.Router.HasRelayedPrimary(1))
+	}
+}
+
+// Validator 0 completes one handshake per half slot, and its query lacks the remaining validators.
+func TestCrowdedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
+	const validatorCount, unreachableCount = 12, 2
+	for name, test := range map[string]struct {
+		threadsPerCore                  float64
+		hasLostConnection, expectSearch bool
+	}{
+		"crowded":                        {1000, false, false},
+		"crowded with a lost connection": {1000, true, true},
+		"idle":                           {1, false, true},
+	} {
+		keys := testnet.New(testnet.Config{Slot: slot, Stakes: slices.Repeat([]uint64{1000}, validatorCount)})
+		ids := peers.SortByStake(keys.Genesis.ValidatorSet())
+		network, nodes := peerstest.ConnectInstances(keys, ids...)
+		table, envelopeCount := nodes[0].Table, 0
+		for _, node := range nodes[1:] {
+			table.Remove(node.Peer)
+		}
+		if nodes[0].Router.SetEverConnected(nil); test.hasLostConnection {
+			nodes[0].Router.SetEverConnected(types.NewBitmap(validatorCount - 1))
+		}
+		network.Filter = func(m *looptest.Message) bool {
+			if m.Kind == wire.KindEnvelope {
+				envelopeCount++
+			}
+			return true
+		}
+		nodes[0].Context.MonitorLag(func() float64 { return test.threadsPerCore })
+		connectAndSearch := func(index int) {
+			table.Add(nodes[index].Peer)
+			network.RunFor(slot / 2)
+			table.Routes.SearchRoutes(ids[index+1:])
+		}
+		for index := 1; index < validatorCount-unreachableCount; index++ {
+			connectAndSearch(index)
+		}
+		if (envelopeCount > 0) != test.expectSearch {
+			t.Errorf("%s: %d envelopes while dials succeeded, expected a search: %t", name, envelopeCount, test.expectSearch)
+		}
+		envelopeCount = 0
+		for range 4 {
+			connectAndSearch(validatorCount - unreachableCount - 1)
+		}
+		if envelopeCount == 0 {
+			t.Errorf("%s: no search within 2 slots in which one validator only reconnected", name)
+		}
 	}
 }
