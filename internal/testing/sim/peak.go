@@ -40,11 +40,7 @@ var PeakFaults = map[string]PeakFault{
 			h.CutPower()
 			_ = stopped.Close() // It releases the files, and fails because a crashed process cannot write.
 		}
-		return func() {
-			for _, h := range site {
-				h.Start()
-			}
-		}
+		return func() {} // RunPeakLoad starts the stopped hosts.
 	},
 	"lossy":           editHosts(func(h *Host) { h.Limits.LossRatio = 0.1 }),
 	disseminatorFault: func(c *Cluster, _ []*Host) func() { return c.Isolate(c.findNearDisseminator()) },
@@ -103,6 +99,8 @@ type PeakConfig struct {
 	// and for RecoveryDuration after it.
 	Fault                                             string
 	BaselineDuration, FaultDuration, RecoveryDuration time.Duration
+	// BootInterval separates the starts of the hosts that the fault has stopped.
+	BootInterval time.Duration
 	// RetryTimeout, unless 0, replaces clientTimeout as the time for which a client retries after refusals.
 	RetryTimeout time.Duration
 	// Blocks, unless nil, gets one line per block, and Trace is Config.Trace.
@@ -139,9 +137,8 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 	r.Schedule(-r.getFaultTime(), func() {
 		undo := PeakFaults[config.Fault](r.Cluster, r.listSite(faultySite))
 		r.Schedule(config.FaultDuration, func() {
-			stopped := r.listHosts(func(h *Host) bool { return !h.IsRunning() })
 			undo()
-			r.subscribeToBlocks(stopped)
+			r.startHosts(r.listHosts(func(h *Host) bool { return !h.IsRunning() }))
 		})
 	})
 	if config.Fault == disseminatorFault {
@@ -220,6 +217,18 @@ func (r *peakRun) startMeasurements() {
 		r.result.trafficByKind[message.Kind] = traffic{sent.messageCount + 1, sent.sizeBytes + len(message.Payload)}
 	}
 	r.subscribeToBlocks(r.Hosts)
+}
+
+// startHosts starts the stopped hosts in order, one per BootInterval.
+func (r *peakRun) startHosts(stopped []*Host) {
+	for index, h := range stopped {
+		if index > 0 && r.config.BootInterval > 0 {
+			r.Schedule(r.config.BootInterval, func() { r.startHosts(stopped[index:]) })
+			return
+		}
+		h.Start()
+		r.subscribeToBlocks(stopped[index : index+1])
+	}
 }
 
 func (r *peakRun) subscribeToBlocks(hosts []*Host) {
