@@ -61,19 +61,45 @@ func TestTransfersSettleWithoutAnyReport(t *testing.T) {
 
 // No report arrives before the seal of its view, as when every leader is late and a quorum is distant.
 func TestBacklogBeyondTheAllowanceSettlesIfReportsMissEachSeal(t *testing.T) {
-	const backlogBytes, maxBlockCount = 1 << 20, 2
+	const maxBlockCount = 2
 	s := startScript(t, Config{})
-	s.Drop(func(m *Message) bool { return m.Kind == wire.KindOrderReport })
-	ingress := s.Hosts[0]
-	for sizeBytes := 0; sizeBytes < backlogBytes; {
-		signed := s.signRandomTransfers(8, true)
-		if sizeBytes += len(signed); !ingress.addTransaction(parseRequest(signed)) {
-			t.Fatalf("%v refuses a transaction after %d bytes", ingress, sizeBytes)
-		}
-	}
+	ingress := s.addUnreportedBacklog()
 	if s.WaitForBlocks(maxBlockCount, s.Hosts...); ingress.Replica().Pool.Len() > 0 {
 		t.Errorf("%d transactions are pending after %d blocks, expected 0", ingress.Replica().Pool.Len(), maxBlockCount)
 	}
+}
+
+// Rebooted validators catch up one by one, so each block has a registration, and the next leader is one of a new era.
+func TestBacklogBeyondTheAllowanceSettlesIfEachBlockEndsItsEra(t *testing.T) {
+	const maxBlockCount = 2
+	s := startScript(t, Config{Stakes: EqualStakes(16)})
+	rebootHosts(s.Hosts[1:2])
+	s.WaitForBlocks(1, s.Hosts[0])
+	ingress := s.addUnreportedBacklog()
+	for index := range maxBlockCount {
+		rebootHosts(s.Hosts[2+index:][:1])
+		if s.WaitForBlocks(1, ingress); !ingress.Replica().Chain.Finality().Header.EndsEra {
+			t.Fatalf("block %d does not end its era", ingress.Height())
+		}
+	}
+	if pendingCount := ingress.Replica().Pool.Len(); pendingCount > 0 {
+		t.Errorf("%d transactions are pending after %d blocks, expected 0", pendingCount, maxBlockCount)
+	}
+}
+
+// addUnreportedBacklog drops all reports from now on, and gives ingress far more than an allowance.
+func (s *Script) addUnreportedBacklog() (ingress *Host) {
+	const backlogBytes = 1 << 20
+	s.t.Helper()
+	s.DropKinds(wire.KindOrderReport)
+	ingress = s.Hosts[0]
+	for sizeBytes := 0; sizeBytes < backlogBytes; {
+		signed := s.signRandomTransfers(8, true)
+		if sizeBytes += len(signed); !ingress.addTransaction(parseRequest(signed)) {
+			s.t.Fatalf("%v refuses a transaction after %d bytes", ingress, sizeBytes)
+		}
+	}
+	return ingress
 }
 
 // The private batches fill the signer's window at the leader and get no quorum. The leader therefore

@@ -11,18 +11,26 @@ import (
 // leaders of the next handoverViewCount views, which start with the batches that a quorum holds.
 const handoverViewCount = 2
 
-// sendHandover runs once the stream of r is complete.
-func (p *Pipeline) sendHandover(r *reception) {
+// sendHandover runs once the stream of r is complete. nextView is the first that can have the next block.
+func (p *Pipeline) sendHandover(r *reception, nextView types.View) {
 	if r.announced.countHeldBytes(p.batches) == 0 {
 		return
 	}
 	payload := codec.Encode(&handover{view: r.view, hash: r.announced.computeHash(), held: p.listHeld(r.announced.keys)})
 	var leaders types.Bitmap
 	for offset := range types.View(handoverViewCount) {
-		leaders.Add(p.turn.FindLeader(r.view + 1 + offset))
+		leaders.Add(p.turn.FindLeader(nextView + offset))
 	}
 	for leader := range leaders.All() {
 		p.peers.SendTo(leader, wire.KindHandover, payload)
+	}
+}
+
+// sendEraHandover runs once the stream of r has given header. A new era has other leaders, and nobody
+// proposes in its first view. After a reboot of many validators, every block ends an era.
+func (p *Pipeline) sendEraHandover(r *reception, header *types.Header) {
+	if header.EndsEra && p.receptions[r.view] == r {
+		p.sendHandover(r, types.FirstView(header.Era()+1)+1)
 	}
 }
 

@@ -59,6 +59,7 @@ func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSea
 			p.events.OnFailure(prologue.View, err)
 		} else if p.production == current {
 			onSealed(header, p.streams.BuildSeal())
+			p.sendEraHandover(p.getReception(prologue.View), header)
 		}
 	})
 	if err != nil {
@@ -171,7 +172,7 @@ func (p *Pipeline) orderIfReady() {
 		current.isSealed = isLast && !awaitsReports
 		if p.orderBatches(current, !isLast); current.isSealed {
 			p.logSeal(current)
-			p.sendHandover(p.getReception(p.turn.View))
+			p.sendHandover(p.getReception(p.turn.View), p.turn.View+1)
 			current.builder.Finish()
 		}
 	})

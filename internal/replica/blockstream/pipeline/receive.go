@@ -128,7 +128,11 @@ func (p *Pipeline) resume(r *reception) {
 	}
 	if r.builder == nil {
 		var err error
-		r.builder, err = p.beginBlock(r.prologue, func(_ *types.Header, err error) { p.endReception(r, err) })
+		r.builder, err = p.beginBlock(r.prologue, func(header *types.Header, err error) {
+			if p.endReception(r, err); err == nil {
+				p.sendEraHandover(r, header)
+			}
+		})
 		if err != nil {
 			if !errors.Is(err, chain.ErrUnknownParent) {
 				p.endReception(r, err)
@@ -146,7 +150,7 @@ func (p *Pipeline) resume(r *reception) {
 	p.sendReport(r)
 	if r.sealedCount != 0 && r.payloadCount >= r.sealedCount && r.addedCount == len(r.orderedKeys) {
 		r.isFinishing = true
-		p.sendHandover(r)
+		p.sendHandover(r, r.view+1)
 		p.ctx.Timeline.FinishData(p.ctx.Elapsed(), r.view)
 		p.batches.ConcludeVerification(func() {
 			if err := p.checkOrderRate(r); err != nil {
