@@ -15,13 +15,13 @@ func (c *Client) verifyDuplicatePayments(
 ) error {
 	duplicatesByMember := map[string][]types.Transfer{}
 	for resultIndex, result := range response.Results {
-		if !slices.ContainsFunc(result.Outcomes, blamesSecondaryID) {
+		if !slices.ContainsFunc(result.Outcomes, isCausedBySecondaryID) {
 			continue
 		}
 		transfers := sent[resultIndex].raw.DecodeTransfers()
 		for index, outcome := range result.Outcomes {
 			switch {
-			case !blamesSecondaryID(outcome):
+			case !isCausedBySecondaryID(outcome):
 			case index >= len(transfers) || transfers[index].CountItems() == 1:
 				const format = "%w: ID %q has the error %s, but no secondary ID"
 				return fmt.Errorf(format, ErrInvalidResponse, outcome.ID, outcome.Error.Code)
@@ -41,7 +41,7 @@ func (c *Client) verifyDuplicatePayments(
 	return nil
 }
 
-func blamesSecondaryID(outcome Outcome) bool {
+func isCausedBySecondaryID(outcome Outcome) bool {
 	return outcome.Error != nil && (outcome.Error.Code == CodeDuplicatePayment || outcome.Error.Code == CodePruned)
 }
 

@@ -56,7 +56,7 @@ func TestResponseOfEmptyElementsIsRefusedInLittleMemory(t *testing.T) {
 	}
 }
 
-func TestIDConflictOfAWholeTransactionIsNotBelieved(t *testing.T) {
+func TestIDConflictOfAWholeTransactionIsNotTrusted(t *testing.T) {
 	network := testnet.New(testnet.Config{Start: time.Now()})
 	response := testnet.Must(json.Marshal(client.SubmitResponse{Results: []client.Result{{Error: client.NewProblem(client.CodeIDConflict, "the ID is used")}}}))
 	c := testnet.Must(client.New(client.Config{URLs: []string{"http://127.0.0.1:0"}, Genesis: network.Genesis, Transport: fixedTransport(response)}))

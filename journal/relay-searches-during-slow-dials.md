@@ -19,7 +19,7 @@ for 20 slots from its start.
 
 **Cost.** Under congestion, a restarted validator with a cut link starts to search two slots after its last new connection.
 
-**Test.** `TestCrowdedHostSearchesNoRelaysWhileItsDialsSucceed` counts 104 envelopes without the fix, and none with it.
+**Test.** `TestOverloadedHostSearchesNoRelaysWhileItsDialsSucceed` counts 104 envelopes without the fix, and none with it.
 
 ## Figures
 

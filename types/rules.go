@@ -118,7 +118,7 @@ type Rules struct {
 	// OperationKinds are the kinds that a block may include.
 	OperationKinds []OperationKind
 	// UpgradeShare is the stake whose signals start a higher version.
-	UpgradeShare Share
+	UpgradeShare Fraction
 	// ImpliedVersion is the version that a validator supports without a signal.
 	ImpliedVersion ProtocolVersion
 
@@ -126,10 +126,10 @@ type Rules struct {
 	// third of the stake, and not only to exceed it.
 	ConcentrationIncludesThird bool
 	// MaxSponsoredShare bounds the unapproved stake of all sponsored members.
-	MaxSponsoredShare Share
+	MaxSponsoredShare Fraction
 	// MaxSponsoredValidatorShare bounds their share of the active validators by
 	// count, once they have more than ExemptSponsoredValidators.
-	MaxSponsoredValidatorShare Share
+	MaxSponsoredValidatorShare Fraction
 	ExemptSponsoredValidators  uint64
 	// MaxTransactionLifetime bounds how far an expiry is ahead of the block time.
 	// IDRetention is the block time for which execution remembers an ID after its
@@ -166,7 +166,7 @@ type Rules struct {
 	MaxClosedProposals int
 	// OverruleShare is the stake that overrules an objection, and OverruleDelayFactor
 	// multiplies Parameters.OwnerKeyDelayBlocks afterwards. Both are zero if objections are final.
-	OverruleShare       Share
+	OverruleShare       Fraction
 	OverruleDelayFactor uint64
 	// MaxRemovedKeys is the number of a member's removed keys with spending in the last
 	// day above which it can add no key. If it is 0, a removal discards the spending.
@@ -230,11 +230,11 @@ func buildProtocolRules() []Rules {
 		OperationChangeKeys, OperationReplaceVoteKey, OperationReplaceTransportKey, OperationSignalVersion,
 		OperationCreateProposal, OperationApproveProposal, OperationObjectToProposal,
 	}, commonKinds...)
-	version2.UpgradeShare = Share{5, 6}
+	version2.UpgradeShare = Fraction{5, 6}
 	version2.ImpliedVersion = 2
 	version2.ConcentrationIncludesThird = true
-	version2.MaxSponsoredShare = Share{1, 4}
-	version2.MaxSponsoredValidatorShare = Share{1, 5}
+	version2.MaxSponsoredShare = Fraction{1, 4}
+	version2.MaxSponsoredValidatorShare = Fraction{1, 5}
 	version2.ExemptSponsoredValidators = 3
 	version2.ReplacedGraceBlocks = 32
 	version2.SignalIntervalBlocks = 8
@@ -256,7 +256,7 @@ func buildProtocolRules() []Rules {
 	}
 	version3.OperationKinds = append(
 		[]OperationKind{OperationWithdrawProposal, OperationOverruleObjection}, version2.OperationKinds...)
-	version3.OverruleShare = Share{3, 4}
+	version3.OverruleShare = Fraction{3, 4}
 	version3.OverruleDelayFactor = 2
 	version3.MaxRemovedKeys = 32
 	version3.MinApprovedIDs = 32 * MaxTransfersPerTransaction

@@ -24,7 +24,7 @@ func (s *ValidatorSet) MeasureTurnover(next *ValidatorSet) uint64 {
 		if successor := next.Find(validator.Index); successor != nil && successor.Key == validator.Key {
 			remaining = successor.Stake
 		}
-		if (Share{validator.Stake, s.totalStake}).Compare(Share{remaining, next.totalStake}) > 0 {
+		if (Fraction{validator.Stake, s.totalStake}).Compare(Fraction{remaining, next.totalStake}) > 0 {
 			stake, nextStake = stake+validator.Stake, nextStake+remaining
 		}
 	}
@@ -37,7 +37,7 @@ func (s *ValidatorSet) MeasureTurnover(next *ValidatorSet) uint64 {
 // IsQuorumAfter reports whether validators with stake in s are a quorum of every
 // set within turnover of s: their share is at least two thirds plus turnover.
 func (s *ValidatorSet) IsQuorumAfter(stake, turnover uint64) bool {
-	return turnover < FullTurnover && (Share{stake, 2*FullTurnover + 3*turnover}).Compare(Share{s.totalStake, 3 * FullTurnover}) >= 0
+	return turnover < FullTurnover && (Fraction{stake, 2*FullTurnover + 3*turnover}).Compare(Fraction{s.totalStake, 3 * FullTurnover}) >= 0
 }
 
 func multiplyIntegers(factors ...uint64) *big.Int {

@@ -120,7 +120,7 @@ func (s *ValidatorSet) SumStake(indexes Bitmap) uint64 {
 }
 
 func (s *ValidatorSet) compareThirds(stake, thirds uint64) int {
-	return Share{stake, s.totalStake}.Compare(Share{thirds, 3})
+	return Fraction{stake, s.totalStake}.Compare(Fraction{thirds, 3})
 }
 
 // IsQuorum reports whether stake is at least two thirds of the total.

@@ -119,7 +119,7 @@ func TestCheckpointReplacesEarlierEras(t *testing.T) {
 	}
 }
 
-func TestInnocentSignaturesAreNoEvidence(t *testing.T) {
+func TestNonConflictingSignaturesAreNoEvidence(t *testing.T) {
 	f := newFixture(testnet.Config{UseRealBLS: true})
 	offense := f.SignDoubleVote(7, 1)
 	second, sameSource := offense.Second.Link, offense.Second.Link

@@ -78,7 +78,7 @@ func TestSuccessorRepaysEachTransferOnceAndRefusesARejectedID(t *testing.T) {
 	}
 }
 
-func TestSuccessorRevivesNoKey(t *testing.T) {
+func TestSuccessorRestoresNoRemovedKey(t *testing.T) {
 	fork := newFork(t, forktest.Scenario{})
 	getKey := func(index int) types.PublicKey { return fork.DeriveKey("new", index).PublicKey() }
 	signChange := func(memberIndex int, slot uint64, operation types.Operation) []byte {

@@ -95,10 +95,10 @@ func TestMessagesAreFoundByEachReference(t *testing.T) {
 	hub.postPayment(formatStatusRequest(formatReferences("Orgnl", 2))).requireCodes(http.StatusOK, "PDNG AG09")
 
 	// Only the references tell this payment from the first, and a hub assigns those.
-	twin := testPayment{references: strings.Replace(formatReferences("", 3), "e2e-3", "e2e-1", 1), amount: "5", to: "member1/0"}
+	duplicate := testPayment{references: strings.Replace(formatReferences("", 3), "e2e-3", "e2e-1", 1), amount: "5", to: "member1/0"}
 	tooLarge := testPayment{references: formatReferences("", 4), amount: "999999999", to: "member1/0"}
 	for range 2 {
-		hub.postPayment(formatCreditTransfer("m3", twin, tooLarge, twin)).requireCodes(http.StatusOK, "ACSC RJCT AM04 RJCT AM05")
+		hub.postPayment(formatCreditTransfer("m3", duplicate, tooLarge, duplicate)).requireCodes(http.StatusOK, "ACSC RJCT AM04 RJCT AM05")
 	}
 	hub.getPath("/v1/payments/e2e-1").requireAnswer(http.StatusUnprocessableEntity, "ambiguous_reference", formatUETR(1), formatUETR(3))
 

@@ -7,23 +7,23 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-var oneThird, twoThirds = types.Share{Part: 1, Whole: 3}, types.Share{Part: 2, Whole: 3}
+var oneThird, twoThirds = types.Fraction{Part: 1, Whole: 3}, types.Fraction{Part: 2, Whole: 3}
 
-func reachesShare(part, whole uint64, share types.Share) bool {
-	return types.Share{Part: part, Whole: whole}.Compare(share) >= 0
+func reachesFraction(part, whole uint64, share types.Fraction) bool {
+	return types.Fraction{Part: part, Whole: whole}.Compare(share) >= 0
 }
 
-func exceedsShare(part, whole uint64, share types.Share) bool {
-	return types.Share{Part: part, Whole: whole}.Compare(share) > 0
+func exceedsFraction(part, whole uint64, share types.Fraction) bool {
+	return types.Fraction{Part: part, Whole: whole}.Compare(share) > 0
 }
 
 // countThirds returns 2 if stake can finalize alone, 1 if it can halt or fork the
 // network alone, and otherwise 0.
 func (r *Registry) countThirds(stake, totalStake uint64) uint8 {
 	switch {
-	case reachesShare(stake, totalStake, twoThirds):
+	case reachesFraction(stake, totalStake, twoThirds):
 		return 2
-	case exceedsShare(stake, totalStake, oneThird), r.Rules().ConcentrationIncludesThird && reachesShare(stake, totalStake, oneThird):
+	case exceedsFraction(stake, totalStake, oneThird), r.Rules().ConcentrationIncludesThird && reachesFraction(stake, totalStake, oneThird):
 		return 1
 	}
 	return 0
@@ -54,12 +54,12 @@ func (r *Registry) concentratesStake(member *Member, addedStake uint64, addsVali
 	}
 	pool, rules := r.measureSponsoredPool(), r.Rules()
 	pool.stake += member.getPooledStake(stake+addedStake) - member.getPooledStake(stake)
-	if exceedsShare(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) || r.addsThirdToApprovals(pool) {
+	if exceedsFraction(pool.stake, r.activeStake+addedStake, rules.MaxSponsoredShare) || r.addsThirdToApprovals(pool) {
 		return true
 	}
 	// Recovery counts validators too (rule 12), so their number is bounded like their stake.
 	return addsValidator && pool.validatorCount >= rules.ExemptSponsoredValidators &&
-		exceedsShare(pool.validatorCount+1, pool.activeCount+1, rules.MaxSponsoredValidatorShare)
+		exceedsFraction(pool.validatorCount+1, pool.activeCount+1, rules.MaxSponsoredValidatorShare)
 }
 
 // sponsoredPool is what the cooperative's key may control: the treasury's stake, and

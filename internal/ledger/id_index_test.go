@@ -50,7 +50,7 @@ func TestIDIndexMatchesMap(t *testing.T) {
 }
 
 // Few buckets and a short window make entries overflow, expire and repeat in every order.
-func TestCrowdedShardMatchesMap(t *testing.T) {
+func TestHeavilyLoadedShardMatchesMap(t *testing.T) {
 	rules := &types.Rules{MinIDRetentionBlocks: 6}
 	random := rand.New(rand.NewPCG(1, 2))
 	var window idWindow

@@ -142,7 +142,7 @@ func (r *Registry) TallyProposal(proposal *ProposalRecord) Tally {
 }
 
 // computeLeastPart returns the least amount that reaches share of whole.
-func computeLeastPart(whole uint64, share types.Share) uint64 {
+func computeLeastPart(whole uint64, share types.Fraction) uint64 {
 	quotient, remainder := multiplyRatio(whole, share.Part, share.Whole)
 	return quotient + min(remainder, 1)
 }

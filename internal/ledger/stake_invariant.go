@@ -199,5 +199,5 @@ func (r *Registry) displacesRemainingStake(indexes []types.NodeID, genesisMinDep
 	preview.removeValidators(indexes)
 	remainingStake := preview.activeStake
 	preview.restoreStakeInvariant(genesisMinDeposit)
-	return reachesShare(remainingStake-preview.activeStake, remainingStake, oneThird)
+	return reachesFraction(remainingStake-preview.activeStake, remainingStake, oneThird)
 }

@@ -63,7 +63,7 @@ func (r *Registry) SumSupportingStake(version types.ProtocolVersion) (stake uint
 // block's stake supports, and reports whether that exceeds Version.
 func (r *Registry) scheduleUpgrade() bool {
 	for r.activeStake > 0 && r.getScheduledVersion() < math.MaxUint8 &&
-		reachesShare(r.SumSupportingStake(r.getScheduledVersion()+1), r.activeStake, r.Rules().UpgradeShare) {
+		reachesFraction(r.SumSupportingStake(r.getScheduledVersion()+1), r.activeStake, r.Rules().UpgradeShare) {
 		r.upgradeVersion = r.getScheduledVersion() + 1
 	}
 	return r.upgradeVersion > r.Version

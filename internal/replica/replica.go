@@ -96,7 +96,7 @@ type Replica struct {
 	Context *loop.Context
 	Store   *blockstore.Store
 	Ledger  *ledger.Ledger
-	Trust   *trust.Keeper
+	Trust   *trust.CheckpointStore
 	Prover  *prover.Prover
 	// Headers is safe on any goroutine. The driver passes it to the history index.
 	Headers   *prunedheaders.Pruner

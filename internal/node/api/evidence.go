@@ -134,7 +134,7 @@ func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, er
 	return nil, apitypes.NewProblem(apitypes.CodeNotFound, "the node has seen no conflicting finality")
 }
 
-// addProofsOfPossession completes a report that commit c1218f3 has stored, if the node has the signers' registrations.
+// addProofsOfPossession completes a report that the first release has stored, if the node has the signers' registrations.
 func (s *Server) addProofsOfPossession(report *types.ForkReport) *types.ForkReport {
 	if len(report.ProofsOfPossession) > 0 {
 		return report

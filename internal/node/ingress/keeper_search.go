@@ -18,7 +18,7 @@ func (in *Ingress) searchKeepers(
 ) error {
 	search := peerSearch{ingress: in, lastHeight: lastHeight, receipts: map[string]*types.Receipt{}}
 	search.requiredStake = uint64(registry.GetArchiveMajority())
-	if err := search.askNodes(ctx, registry.ListActingArchiveNodes(), ids); err != nil {
+	if err := search.queryNodes(ctx, registry.ListActingArchiveNodes(), ids); err != nil {
 		return err
 	}
 	var members []string
@@ -34,15 +34,15 @@ func (in *Ingress) searchKeepers(
 	}
 	for _, member := range members {
 		search.member, search.requiredStake = member, 1
-		if err := search.askNodes(ctx, registry.ListMemberNodes(member), byMember[member]); err != nil {
+		if err := search.queryNodes(ctx, registry.ListMemberNodes(member), byMember[member]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// askNodes gives each node a stake of 1. It asks all at once, so that a failed one delays no answer.
-func (s *peerSearch) askNodes(ctx context.Context, nodes []types.NodeID, ids []*remoteID) error {
+// queryNodes gives each node a stake of 1. It asks all at once, so that a failed one delays no answer.
+func (s *peerSearch) queryNodes(ctx context.Context, nodes []types.NodeID, ids []*remoteID) error {
 	isDecided := func(id *remoteID) bool { return s.getMissingStake(id) == 0 }
 	var queries []peerQuery
 	for _, node := range nodes {

@@ -37,7 +37,7 @@ func TestIDsNeedAMajorityOfTheArchiveNodesOrTheMembersNode(t *testing.T) {
 	}
 }
 
-func TestTwoLyingArchiveNodesChangeNoAnswer(t *testing.T) {
+func TestTwoByzantineArchiveNodesChangeNoAnswer(t *testing.T) {
 	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
 	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
 		peer := (&fixture{Network: apitest.NewNetwork(t, testnet.Config{Stakes: []uint64{9, 9, 9, 9, 9}}), t: t}).addNode(

@@ -135,7 +135,7 @@ func TestPeerReceiptFromAnotherHistoryIsRefused(t *testing.T) {
 	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeHistoryIncomplete)
 }
 
-func TestLyingPeerBelowAThirdChangesNoAnswer(t *testing.T) {
+func TestByzantinePeerBelowAThirdChangesNoAnswer(t *testing.T) {
 	noOutcome, pruned := make([]byte, 8), []byte{7: 1, 19: 1}
 	for _, falseAnswer := range [][]byte{noOutcome, pruned} {
 		f := newIncompleteFixtureOfVersion(t, 4, apitest.NewTransfers("old", 1), func(validator types.NodeID, reply []byte) []byte {

@@ -26,9 +26,9 @@ const (
 	minMemoryLimitBytes = 64 << 20
 	// From this many nodes per core, a node's second thread of Go code costs more in
 	// wake-ups than it saves in latency (journal/cpu-per-transfer.md).
-	crowdedNodesPerCore = 10
-	// Such nodes wait longer than crowdedTimerSlack for a core, so precise timers only add wake-ups.
-	crowdedTimerSlack = 8 * time.Millisecond
+	oversubscribedNodesPerCore = 10
+	// Such nodes wait longer than oversubscribedTimerSlack for a core, so precise timers only add wake-ups.
+	oversubscribedTimerSlack = 8 * time.Millisecond
 )
 
 // StartNode starts "COMMAND... --home H" for the node at nodeIndex.
@@ -39,8 +39,8 @@ func (n *Network) StartNode(nodeIndex int, command ...string) (started *process.
 	}
 	logPath := n.ResolvePath(LogDirectory, fmt.Sprintf("node%d.log", nodeIndex))
 	var timerSlack time.Duration
-	if n.isCrowded() {
-		timerSlack = crowdedTimerSlack
+	if n.isOversubscribed() {
+		timerSlack = oversubscribedTimerSlack
 	}
 	process.RunWithTimerSlack(timerSlack, func() {
 		started, err = process.Start(logPath, n.listRuntimeLimits(), slices.Concat(command, []string{"--home", directory})...)
@@ -48,13 +48,15 @@ func (n *Network) StartNode(nodeIndex int, command ...string) (started *process.
 	return started, err
 }
 
-func (n *Network) isCrowded() bool { return len(n.Nodes) >= crowdedNodesPerCore*runtime.GOMAXPROCS(0) }
+func (n *Network) isOversubscribed() bool {
+	return len(n.Nodes) >= oversubscribedNodesPerCore*runtime.GOMAXPROCS(0)
+}
 
 // listRuntimeLimits divides the cores and half of the memory among the nodes,
 // unless the user has set the variables. The other half is for sockets and the page cache.
 func (n *Network) listRuntimeLimits() []string {
 	limits := map[string]uint64{"GOMAXPROCS": uint64(max(2, runtime.GOMAXPROCS(0)/len(n.Nodes)))}
-	if n.isCrowded() {
+	if n.isOversubscribed() {
 		limits["GOMAXPROCS"] = 1
 	}
 	if memoryBytes := process.ReadSystemMemoryBytes(); memoryBytes > 0 {

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func TestOnlyCrowdedHostsSpreadTheirSnapshots(t *testing.T) {
+func TestOnlyOverloadedHostsSpreadTheirSnapshots(t *testing.T) {
 	t.Parallel()
 	for threadsPerCore, isSpread := range map[float64]bool{1: false, 1000: true} {
 		var durations []time.Duration

@@ -105,7 +105,7 @@ func (d *decoder) decodeFields(kind types.ItemKind, hasDetails bool) (recipient 
 	return recipient
 }
 
-// decodeDerivedResolution leaves room for the ID, and fills it in once the fields have named the payment.
+// decodeDerivedResolution reserves the bytes of the ID, and fills it in once the fields have named the payment.
 func (d *decoder) decodeDerivedResolution(kind types.ItemKind, hasDetails bool) {
 	idBytes, idOffset := kind.MeasureFirstDerivedID(), len(d.output)+2
 	d.output = append(append(d.output, byte(kind), byte(idBytes)), make([]byte, idBytes)...)

@@ -115,7 +115,7 @@ func TestViewChangeNeedsAValidTimeoutCertificate(t *testing.T) {
 
 func TestOnlyTheLeadersProposalIsApproved(t *testing.T) {
 	s := sim.NewScript(t, sim.Config{Stakes: sim.EqualStakes(7), Byzantine: types.NewBitmap(0, 1)})
-	leader, impostor, victim := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+	leader, forger, victim := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 	s.DropLeaderMessages()
 	s.StopAtViewLedBy(leader)
 	s.RunFor(sim.Slot)
@@ -125,16 +125,16 @@ func TestOnlyTheLeadersProposalIsApproved(t *testing.T) {
 	})
 	s.RunFor(sim.ReactionTime)
 	replyCount := countMessages(s, victim, wire.KindShares)
-	for _, claimed := range []*sim.Host{impostor, leader} {
+	for _, claimed := range []*sim.Host{forger, leader} {
 		forged := *proposal
 		forged.Leader = claimed.Node
-		forged.Signature = s.TransportKeys[impostor.Node].SignMessage(forged.BuildSignedMessage(s.GenesisHash))
-		_ = victim.Replica().Context.Dispatch(impostor.Peer(), wire.KindProposal, codec.Encode(&forged))
+		forged.Signature = s.TransportKeys[forger.Node].SignMessage(forged.BuildSignedMessage(s.GenesisHash))
+		_ = victim.Replica().Context.Dispatch(forger.Peer(), wire.KindProposal, codec.Encode(&forged))
 	}
 	if s.RunFor(sim.ReactionTime); *replyCount > 0 {
 		t.Fatal("the validator approved a proposal that the leader has not signed")
 	}
-	if s.Deliver(impostor, wire.KindProposal, proposal, victim); *replyCount == 0 {
+	if s.Deliver(forger, wire.KindProposal, proposal, victim); *replyCount == 0 {
 		t.Error("the validator did not approve the leader's relayed proposal")
 	}
 }

@@ -168,7 +168,7 @@ func (c *collection) announceProof(proof *protocol.Proof) {
 func (c *collection) announcePermit(permitted *protocol.Proof) {
 	link, payload := permitted.Permit.Link, codec.Encode(permitted)
 	set, byStake, askedCount := c.turn.Set, c.Peers.ListByStake(), 0
-	askThrough := func(count int) {
+	requestUpTo := func(count int) {
 		if count > askedCount {
 			c.Peers.SendNearFirst(byStake[askedCount:count], wire.KindAnnouncement, payload)
 			askedCount = count
@@ -177,19 +177,19 @@ func (c *collection) announcePermit(permitted *protocol.Proof) {
 	switch {
 	case permitted.Header.EndsEra, permitted.Permit.Terms.Kind != types.PermitOrdinary:
 		// After the end of an era, nobody votes on its links. The other kinds of permit may need any validator.
-		askThrough(len(byStake))
+		requestUpTo(len(byStake))
 	case link.IsFinalizing():
-		askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
+		requestUpTo(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 	default:
-		askThrough(c.countPromptVoters(set, byStake, c.Peers.Detector.ListValidators(peers.Healthy)))
+		requestUpTo(c.countPromptVoters(set, byStake, c.Peers.Detector.ListValidators(peers.Healthy)))
 		c.ctx.After(c.ctx.Tuning().Views.ApprovalGracePeriod, func() {
-			askThrough(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
+			requestUpTo(c.countPromptVoters(set, byStake, c.tallies.ListApprovers(link)))
 		})
 	}
 	deadline := c.ctx.Elapsed() + min(2*c.approvalDuration, c.ctx.Tuning().Views.MaxDeferralDelay)
 	c.deferRequests(link.View(), deadline, func() {
 		if c.needsLateVotes(permitted) {
-			askThrough(len(byStake))
+			requestUpTo(len(byStake))
 		}
 	})
 }

@@ -35,7 +35,7 @@ func (e *Engine) ConfirmIntactDisk(acceptsRollback bool) error {
 	return nil
 }
 
-func (e *Engine) isRolledBack() bool { return e.storage.isRolledBack || e.signerState.IsRolledBack }
+func (e *Engine) isRolledBack() bool { return e.durable.isRolledBack || e.signerState.IsRolledBack }
 
 func (e *Engine) checkConfirmable() error {
 	switch role := e.Peers.Role(); {

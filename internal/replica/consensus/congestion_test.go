@@ -42,9 +42,9 @@ func countLongDeferrals(t *testing.T, viewCount int, threadsPerCore float64) (lo
 
 func TestCongestedCollectorAsksSmallValidatorsLater(t *testing.T) {
 	const viewCount = 20
-	idleCount, crowdedCount := countLongDeferrals(t, viewCount, 1), countLongDeferrals(t, viewCount, 1000)
-	if idleCount > viewCount/10 || crowdedCount < viewCount/4 {
-		t.Errorf("%d of %d views had a long deferral on idle hosts and %d on crowded ones, expected nearly none and many", idleCount, viewCount, crowdedCount)
+	idleCount, overloadedCount := countLongDeferrals(t, viewCount, 1), countLongDeferrals(t, viewCount, 1000)
+	if idleCount > viewCount/10 || overloadedCount < viewCount/4 {
+		t.Errorf("%d of %d views had a long deferral on idle hosts and %d on crowded ones, expected nearly none and many", idleCount, viewCount, overloadedCount)
 	}
 }
 

@@ -158,7 +158,7 @@ type Engine struct {
 	pending       *pendingProofs
 	subscriptions *subscriptions
 	slots         *slotClock
-	storage       *storage
+	durable       *durableState
 }
 
 // New returns an engine that continues from what the signer had stored.
@@ -176,15 +176,15 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 		pending:       newPendingProofs(shared),
 		subscriptions: &subscriptions{core: shared},
 		slots:         &slotClock{core: shared},
-		storage:       &storage{core: shared},
+		durable:       &durableState{core: shared},
 	}
 	e.collection = &collection{core: shared, pending: e.pending}
-	e.incarnation = newIncarnation(shared, e.storage)
+	e.incarnation = newIncarnation(shared, e.durable)
 	e.storeMonitor = &storeMonitor{incarnation: e.incarnation}
-	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, storage: e.storage, incarnation: e.incarnation}
+	e.leader = &leader{core: shared, collection: e.collection, slots: e.slots, durable: e.durable, incarnation: e.incarnation}
 	e.incarnation.onConnection = e.leader.repeatProposal
 	e.trigger = loop.NewTrigger(ctx, e.advance)
-	lastSignedView, err := e.storage.restoreStatus(stored)
+	lastSignedView, err := e.durable.restoreStatus(stored)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +196,7 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
 	loop.Handle(ctx, wire.KindSubscribe, e.subscriptions.handleSubscription)
 	loop.Handle(ctx, wire.KindIncarnation, e.incarnation.handleNotice)
-	return e, e.openVersion4(stored.IsCurrent && !e.storage.isRolledBack, lastSignedView)
+	return e, e.openVersion4(stored.IsCurrent && !e.durable.isRolledBack, lastSignedView)
 }
 
 // Start enters the stored view and, unless an earlier process has halted, begins
@@ -253,7 +253,7 @@ func (e *Engine) advance() {
 	if e.Peers.Role() == peers.RoleHalted {
 		return
 	}
-	resolved := e.pending.advance(e.storage.listRecoverableProofs())
+	resolved := e.pending.advance(e.durable.listRecoverableProofs())
 	e.enterProvenView()
 	for _, message := range resolved {
 		e.finishMessage(message)
@@ -302,7 +302,7 @@ func (e *Engine) setRole(role peers.Role) {
 	if previous.CanVote() && (role == peers.RoleSyncing || role == peers.RoleStandby) {
 		e.voter = safety.NewVoter() // signBallot drops the signatures that the old one awaits.
 	}
-	e.storage.isRolledBack = e.storage.isRolledBack && role != peers.RoleActive
+	e.durable.isRolledBack = e.durable.isRolledBack && role != peers.RoleActive
 	e.updateSelfDiagnosis()
 	e.Peers.SetRole(role)
 	if e.incarnation.censusExpiresAt = 0; role == peers.RoleStandby {
@@ -316,7 +316,7 @@ func (e *Engine) setRole(role peers.Role) {
 func (e *Engine) updateSelfDiagnosis() {
 	// A slow host that leads orders only a part of the slot's batches (journal/slow-hosts-as-leaders.md).
 	isHostSlow := e.isFenced() && e.ctx.Timeline.IsHostSlow(e.ctx.Tuning().Views.SlowHostDelay)
-	e.Peers.SetSlow(isHostSlow || e.storage.isSlow() || e.storage.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
+	e.Peers.SetSlow(isHostSlow || e.durable.isSlow() || e.durable.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
 }
 
 // getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
@@ -333,7 +333,7 @@ func (e *Engine) HandleLaterFinality(finality *types.Justification) {
 	proof := &protocol.Proof{Justification: *finality}
 	e.pending.recordFinality(proof)
 	isRecovering := e.Peers.Role() == peers.RoleSyncing || e.Peers.Role() == peers.RoleRecovering
-	if s := e.storage; isRecovering && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
+	if s := e.durable; isRecovering && s.getStoredHeight() == 0 && e.findMissingHeight(&proof.Header) > 0 {
 		s.lostProofs = append(s.lostProofs[max(len(s.lostProofs)+1-maxLostProofs, 0):], proof)
 		s.storeAndSign(signer.Request{}, nil)
 	}

@@ -69,7 +69,7 @@ func (e *Engine) describeCatchUp() (reason string, missing []types.NodeID) {
 		}
 	}
 	switch stake := e.Peers.Coverage.EstimateStake(reached); {
-	case e.storage.getStoredHeight() > 0:
+	case e.durable.getStoredHeight() > 0:
 		return e.describeStoredHeight(), missing
 	case e.getProvenHeight() > 0:
 		return fmt.Sprintf("recovery needs block %d, which a peer has proven to be final; the node has height %d", e.getProvenHeight(), height), missing

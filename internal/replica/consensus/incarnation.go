@@ -19,7 +19,7 @@ import (
 // incarnation applies rules 11 to 14 to this process, and keeps the notices of the others.
 type incarnation struct {
 	*core
-	storage *storage
+	durable *durableState
 	roster  *fencing.Roster
 	// onConnection is called for each new connection.
 	onConnection func(wire.Peer)
@@ -50,8 +50,8 @@ type incarnation struct {
 	searchAt         time.Duration
 }
 
-func newIncarnation(shared *core, storage *storage) *incarnation {
-	i := &incarnation{core: shared, storage: storage, roster: fencing.NewRoster(fencing.NewConnections(shared.Peers))}
+func newIncarnation(shared *core, durable *durableState) *incarnation {
+	i := &incarnation{core: shared, durable: durable, roster: fencing.NewRoster(fencing.NewConnections(shared.Peers))}
 	i.notice.StartTime = uint64(shared.ctx.Now().UnixNano())
 	shared.Peers.Pairs.SetListener(i)
 	return i
@@ -194,7 +194,7 @@ func (i *incarnation) changeIdentity(edit func(*signer.Fence)) {
 	}
 	edit(fence)
 	i.changeCount++
-	i.storage.storeAndSign(signer.Request{Fence: fence}, func(signer.Response, *protocol.Status) { i.changeCount-- })
+	i.durable.storeAndSign(signer.Request{Fence: fence}, func(signer.Response, *protocol.Status) { i.changeCount-- })
 }
 
 // describeSelf has no notice unless the process has a validator's keys and an incarnation.
@@ -217,7 +217,7 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 	}
 	i.catchUp.Advance(fencing.CatchUpInput{
 		Now: i.ctx.Elapsed(), IsRegistered: i.IsRegistered(), ReadClaims: i.readClaims, MayBeReplaced: i.isPairedQuorum(),
-		Height: i.status.GetHeight(), StoredHeight: i.storage.getStoredHeight(), ProvenHeight: provenHeight,
+		Height: i.status.GetHeight(), StoredHeight: i.durable.getStoredHeight(), ProvenHeight: provenHeight,
 		View: i.turn.View, FollowsTimeouts: i.followsTimeouts(),
 	}, &i.ctx.Tuning().Fencing)
 	mustYield := false
@@ -287,7 +287,7 @@ func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64
 	if len(others) == 0 || (hasQuorum && i.catchUp.IsDone && provenHeight <= i.status.GetHeight()+values.MaxLagBlocks) {
 		i.ableAt = now
 	}
-	i.notice.IsImpaired = now-i.ableAt > values.ImpairmentDelay || i.storage.isHung()
+	i.notice.IsImpaired = now-i.ableAt > values.ImpairmentDelay || i.durable.isHung()
 	decision := fencing.Decide(self, others, i.getEntry(self.Peer.Node), hasQuorum)
 	if decision.MarksStandby && i.catchUp.IsDone && !i.signerState.IsMarkedStandby && i.changeCount == 0 {
 		i.changeIdentity(func(fence *signer.Fence) { fence.MarksStandby = true })

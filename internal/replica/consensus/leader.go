@@ -20,7 +20,7 @@ type leader struct {
 	*core
 	collection  *collection
 	slots       *slotClock
-	storage     *storage
+	durable     *durableState
 	incarnation *incarnation
 	state       *leaderState
 	// lastProposedView is the highest view whose proposal has arrived.
@@ -66,7 +66,7 @@ func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending fu
 	}
 	if !state.isStoring {
 		state.isStoring = true
-		l.storage.afterStore(func(*protocol.Status) {
+		l.durable.afterStore(func(*protocol.Status) {
 			state.isViewStored = true
 			l.trigger.RunSoon()
 		})

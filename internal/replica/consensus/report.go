@@ -50,7 +50,7 @@ func (e *Engine) BuildReport() Report {
 	switch wait := e.version4.DescribeWait(isStalled); {
 	case report.Role == peers.RoleHalted:
 		report.WaitingReason = haltedReason
-	case wait.Reason != "" && e.storage.getStoredHeight() > 0, e.IsBehindCheckpoint():
+	case wait.Reason != "" && e.durable.getStoredHeight() > 0, e.IsBehindCheckpoint():
 		report.WaitingReason = e.describeStoredHeight()
 	case wait.Reason != "":
 		report.WaitingReason, report.MissingReplies = wait.Reason, wait.MissingReplies
@@ -66,7 +66,7 @@ func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
 
 func (e *Engine) describeStoredHeight() string {
 	return fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
-		e.storage.getStoredHeight(), e.status.GetHeight(), e.Peers.Claims.FindMaxHeight())
+		e.durable.getStoredHeight(), e.status.GetHeight(), e.Peers.Claims.FindMaxHeight())
 }
 
 func (e *Engine) describeStall() string {

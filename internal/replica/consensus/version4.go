@@ -69,18 +69,18 @@ func (e version4Engine) GetTurn() schedule.Turn { return e.turn }
 func (e version4Engine) IsValidator() bool { return e.isValidator() }
 
 func (e version4Engine) GetMissingHeights() (stored, proven uint64) {
-	return e.storage.getStoredHeight(), e.getProvenHeight()
+	return e.durable.getStoredHeight(), e.getProvenHeight()
 }
 
 func (e version4Engine) HasProposal(view types.View) bool { return e.voter.FindProposal(view) != nil }
 
-func (e version4Engine) IsDiskHung() bool { return e.storage.isHung() }
+func (e version4Engine) IsDiskHung() bool { return e.durable.isHung() }
 
 func (e version4Engine) SetRole(role peers.Role) { e.setRole(role) }
 
-func (e version4Engine) Store(request signer.Request) { e.storage.storeAndSign(request, nil) }
+func (e version4Engine) Store(request signer.Request) { e.durable.storeAndSign(request, nil) }
 
-func (e version4Engine) AfterStore(done func(*protocol.Status)) { e.storage.afterStore(done) }
+func (e version4Engine) AfterStore(done func(*protocol.Status)) { e.durable.afterStore(done) }
 
 func (e version4Engine) AdvanceBy(deadline time.Duration) { e.trigger.RunBy(deadline) }
 

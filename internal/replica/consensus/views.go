@@ -67,7 +67,7 @@ func (e *Engine) advancePacemaker() {
 	e.Peers.Probes.Probe(actions.Probes...)
 	if actions.Sign {
 		e.ctx.Logger.Debug("timed out", "view", view, "leader", e.turn.Leader, "reason", e.pacemaker.DescribeTimeout())
-		e.storage.storeAndSign(signer.Request{Timeout: view}, func(response signer.Response, _ *protocol.Status) {
+		e.durable.storeAndSign(signer.Request{Timeout: view}, func(response signer.Response, _ *protocol.Status) {
 			e.pacemaker.HandleSignature(view, response.Timeout)
 			e.trigger.RunSoon()
 		})

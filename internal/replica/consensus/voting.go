@@ -195,7 +195,7 @@ func (e *Engine) signBallot(ballot safety.Request) {
 		request.ApprovalFloor = e.version4.GetApprovalFloor()
 	}
 	voter := e.voter
-	e.storage.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
+	e.durable.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
 		if e.version4 != nil {
 			e.version4.CheckContinuity()
 		}

@@ -70,7 +70,7 @@ func (k *Keeper) Collect(member string, ids []types.IDDigest, done func(Result))
 		}
 	}
 	k.requestMemberNodes(memberNodes)
-	c.askSources()
+	c.querySources()
 }
 
 func (c *collection) countSources(scope ledger.Scope, states ...sourceState) (count int) {
@@ -88,8 +88,8 @@ func (c *collection) hasEnough(states ...sourceState) bool {
 		c.countSources(ledger.ScopeAllMembers, states...) >= c.majority
 }
 
-// askSources asks usable keepers until the timely ones suffice. If those cannot, it asks all others too.
-func (c *collection) askSources() {
+// querySources asks usable keepers until the timely ones suffice. If those cannot, it asks all others too.
+func (c *collection) querySources() {
 	if !c.hasEnough(stateUnasked, statePending, stateLate, stateAttested) {
 		c.result.Attestations = nil
 		c.finishCollection()
@@ -101,7 +101,7 @@ func (c *collection) askSources() {
 				return
 			}
 			if candidate.state == stateUnasked && (asksAll || c.isUsable(candidate.node)) {
-				c.askSource(candidate)
+				c.querySource(candidate)
 			}
 		}
 		if c.hasEnough(statePending, stateAttested) {
@@ -119,7 +119,7 @@ func (c *collection) finishCollection() {
 	c.ctx.After(0, func() { done(c.result) })
 }
 
-func (c *collection) askSource(asked *source) {
+func (c *collection) querySource(asked *source) {
 	sent, isSelf := c.request, c.Peers.IsSelf(asked.node)
 	sent.scope, asked.state = asked.scope, statePending
 	hedgeDelay := c.GetHedgeDelay()
@@ -138,7 +138,7 @@ func (c *collection) askSource(asked *source) {
 		if asked.state == statePending && c.done != nil {
 			asked.state = stateLate
 			c.suspendSource(asked.node)
-			c.askSources()
+			c.querySources()
 		}
 	})
 }
@@ -224,7 +224,7 @@ func (c *collection) handleFailure(asked *source, answer *response) {
 	if answer != nil {
 		c.addUsedIDs(answer.usedIndexes)
 	}
-	c.askSources()
+	c.querySources()
 }
 
 func (c *collection) addUsedIDs(indexes []uint16) {

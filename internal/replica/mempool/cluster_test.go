@@ -108,11 +108,11 @@ func (c *cluster) orderBatches() []*ledger.Batch {
 	leader, isVerified := c.getLeader().batches, false
 	leader.ConcludeVerification(func() { isVerified = true })
 	c.RunUntil(c.slot, func() bool { return isVerified })
-	ordered := leader.OrderVerified(types.MaxBatchesPerBlock, func(*batchpool.Batch) bool { return true })
+	ordered := leader.OrderVerified(types.MaxBatchesPerBlock, func(*batchpool.PooledBatch) bool { return true })
 	for _, n := range c.nodes {
 		for _, batch := range ordered {
 			if held := n.batches.Find(batch.Key); held != nil {
-				n.batches.MarkOrdered([]*batchpool.Batch{held})
+				n.batches.MarkOrdered([]*batchpool.PooledBatch{held})
 			}
 		}
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// Each batch has witnessCount witnesses, and is delivered once most of them have confirmed it. They
+	// Each batch has confirmerCount confirmers, and is delivered once most of them have confirmed it. They
 	// are drawn by stake, so a faulty minority decides the delivery of only a few batches.
-	witnessCount = 7
+	confirmerCount = 7
 	// confirmationCostBytes is low, because almost half of the confirmations follow the delivery.
 	confirmationCostBytes = 1 << 10
 )
@@ -24,47 +24,47 @@ const (
 type delivery struct {
 	sizeBytes   int
 	publishedAt time.Duration
-	// witnesses have not confirmed the batch.
-	witnesses []types.NodeID
+	// confirmers have not confirmed the batch.
+	confirmers []types.NodeID
 }
 
-// drawWitnesses draws with replacement. It is part of the peer protocol, so it depends on PCG's output alone.
-func drawWitnesses(set *types.ValidatorSet, key broadcast.Key) []types.NodeID {
+// drawConfirmers draws with replacement. It is part of the peer protocol, so it depends on PCG's output alone.
+func drawConfirmers(set *types.ValidatorSet, key broadcast.Key) []types.NodeID {
 	source := rand.NewPCG(binary.LittleEndian.Uint64(key[:]), binary.LittleEndian.Uint64(key[8:]))
-	var offsets [witnessCount]uint64
+	var offsets [confirmerCount]uint64
 	for index := range offsets {
 		offsets[index] = source.Uint64() % set.TotalStake()
 	}
 	slices.Sort(offsets[:])
-	witnesses, validators, skippedStake := make([]types.NodeID, witnessCount), set.Validators(), uint64(0)
+	confirmers, validators, skippedStake := make([]types.NodeID, confirmerCount), set.Validators(), uint64(0)
 	for index, offset := range offsets {
 		for ; skippedStake+validators[0].Stake <= offset; validators = validators[1:] {
 			skippedStake += validators[0].Stake
 		}
-		witnesses[index] = validators[0].Index
+		confirmers[index] = validators[0].Index
 	}
-	return witnesses
+	return confirmers
 }
 
-func (d *Disseminator) listWitnesses(batch *broadcast.Batch) []types.NodeID {
-	if batch.CountBytes() < d.tuning.MinWitnessedBytes {
+func (d *Disseminator) listConfirmers(batch *broadcast.SignedBatch) []types.NodeID {
+	if batch.CountBytes() < d.tuning.MinConfirmedBytes {
 		return nil
 	}
-	return drawWitnesses(d.turn.Set, batch.Key)
+	return drawConfirmers(d.turn.Set, batch.Key)
 }
 
 // handleBatch takes each batch that enters the pool, the own ones included.
-func (d *Disseminator) handleBatch(batch *broadcast.Batch) {
-	if slices.ContainsFunc(d.listWitnesses(batch), d.peers.IsSelf) {
+func (d *Disseminator) handleBatch(batch *broadcast.SignedBatch) {
+	if slices.ContainsFunc(d.listConfirmers(batch), d.peers.IsSelf) {
 		d.peers.Demand.Request(batch.Sender)
 		d.peers.SendTo(batch.Sender, wire.KindBatchConfirmation, codec.Encode(&batch.Key))
 	}
 }
 
-func (d *Disseminator) startDelivery(batch *broadcast.Batch) {
-	if witnesses := d.listWitnesses(batch); witnesses != nil && d.deliveries[batch.Key] == nil {
+func (d *Disseminator) startDelivery(batch *broadcast.SignedBatch) {
+	if confirmers := d.listConfirmers(batch); confirmers != nil && d.deliveries[batch.Key] == nil {
 		d.deliveries[batch.Key] = &delivery{
-			sizeBytes: batch.CountBytes(), publishedAt: d.ctx.Elapsed(), witnesses: witnesses,
+			sizeBytes: batch.CountBytes(), publishedAt: d.ctx.Elapsed(), confirmers: confirmers,
 		}
 		d.window.inFlightBytes += batch.CountBytes()
 	}
@@ -76,15 +76,15 @@ func (d *Disseminator) handleConfirmation(sender wire.Peer, key *broadcast.Key) 
 	if open == nil {
 		return
 	}
-	open.witnesses = slices.DeleteFunc(open.witnesses, func(witness types.NodeID) bool { return witness == sender.Node })
-	if 2*len(open.witnesses) < witnessCount {
+	open.confirmers = slices.DeleteFunc(open.confirmers, func(confirmer types.NodeID) bool { return confirmer == sender.Node })
+	if 2*len(open.confirmers) < confirmerCount {
 		delete(d.deliveries, *key)
 		d.window.recordDelivery(open.sizeBytes, d.ctx.Elapsed()-open.publishedAt)
 		d.startRound()
 	}
 }
 
-// expireDeliveries leaves the window's credit unchanged, because the witnesses may have failed.
+// expireDeliveries leaves the window's credit unchanged, because the confirmers may have failed.
 func (d *Disseminator) expireDeliveries() {
 	deadline := d.ctx.Elapsed() - 2*d.window.getTargetDelay()
 	for key, open := range d.deliveries {

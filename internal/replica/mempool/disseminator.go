@@ -263,7 +263,7 @@ func (d *Disseminator) publishRound(bundles []queuedBundle) {
 			}
 		}
 		key := d.batches.Publish(parts, shape)
-		d.startDelivery(&d.batches.Find(key).Batch)
+		d.startDelivery(&d.batches.Find(key).SignedBatch)
 		for _, bundle := range bundles[:len(parts)] {
 			if replies[bundle.sender] == nil {
 				senders = append(senders, bundle.sender)

@@ -19,10 +19,10 @@ func (p *Pool) hedgeBundles() {
 		checked.Add(node)
 		// Under load its batches show that it works, so that it gets no probes.
 		activeAt := p.batches.FindLastArrival(node)
-		quietUntil := max(activeAt+2*delay, sent.changedAt+delay/2)
+		hedgeAt := max(activeAt+2*delay, sent.changedAt+delay/2)
 		switch {
-		case now < quietUntil:
-			p.hedgeTimer.RunBy(quietUntil)
+		case now < hedgeAt:
+			p.hedgeTimer.RunBy(hedgeAt)
 		case p.isSilent(node):
 			silent.Add(node)
 		case !p.peers.Probes.HasAnsweredSince(node, max(activeAt, sent.changedAt)):

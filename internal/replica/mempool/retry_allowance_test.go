@@ -17,11 +17,11 @@ func offerRetries(a *retryAllowance, isBehind bool) (admittedBytes int) {
 	return admittedBytes
 }
 
-func checkRetries(t *testing.T, a *retryAllowance, situation string, minRatio, maxRatio float64) (admittedBytes int) {
+func checkRetries(t *testing.T, a *retryAllowance, step string, minRatio, maxRatio float64) (admittedBytes int) {
 	t.Helper()
 	admittedBytes = offerRetries(a, false)
 	if ratio := float64(admittedBytes) / testCapacityBytes; ratio < minRatio || ratio > maxRatio {
-		t.Fatalf("%s, retries get %.2f of the capacity, expected %.2f to %.2f", situation, ratio, minRatio, maxRatio)
+		t.Fatalf("%s, retries get %.2f of the capacity, expected %.2f to %.2f", step, ratio, minRatio, maxRatio)
 	}
 	return admittedBytes
 }

@@ -39,7 +39,7 @@ func TestBacklogWaitsAtIngressWhileNoBatchIsConfirmed(t *testing.T) {
 	testnet.Must(0, c.addBacklog(n, 0, backlogBytes))
 	c.RunFor(c.slot / 4)
 	for key := range n.disseminator.deliveries {
-		for range witnessCount {
+		for range confirmerCount {
 			testnet.Must(0, n.Context.Dispatch(wire.Peer{Node: types.FirstObserverID}, wire.KindBatchConfirmation, codec.Encode(&key)))
 		}
 	}
@@ -51,7 +51,7 @@ func TestBacklogWaitsAtIngressWhileNoBatchIsConfirmed(t *testing.T) {
 	n.checkAdd(t, c.signTransfers(1, 1), nil)
 }
 
-func TestSilentMinorityOfWitnessesDoesNotCloseTheWindow(t *testing.T) {
+func TestSilentMinorityOfConfirmersDoesNotCloseTheWindow(t *testing.T) {
 	c := newCluster(nil)
 	silent := c.getIngress(3).Peer
 	c.Filter = func(m *looptest.Message) bool { return m.Kind != wire.KindBatchConfirmation || m.From != silent }
@@ -61,17 +61,17 @@ func TestSilentMinorityOfWitnessesDoesNotCloseTheWindow(t *testing.T) {
 	checkEmpty(t, n.pool)
 }
 
-func TestWitnessesAreDrawnByStake(t *testing.T) {
+func TestConfirmersAreDrawnByStake(t *testing.T) {
 	const keyCount = 250
 	stakes := []uint64{100, 600, 1, 299}
 	set, counts := testnet.New(testnet.Config{Stakes: stakes}).Genesis.ValidatorSet(), make([]int, len(stakes))
 	for index := range byte(keyCount) {
-		for _, witness := range drawWitnesses(set, broadcast.Key{index}) {
-			counts[witness]++
+		for _, confirmer := range drawConfirmers(set, broadcast.Key{index}) {
+			counts[confirmer]++
 		}
 	}
 	for index, count := range counts {
-		if expected := keyCount * witnessCount * int(stakes[index]) / 1000; count < expected*3/4-5 || count > expected*5/4+5 {
+		if expected := keyCount * confirmerCount * int(stakes[index]) / 1000; count < expected*3/4-5 || count > expected*5/4+5 {
 			t.Errorf("validator %d is drawn %d times, expected about %d", index, count, expected)
 		}
 	}

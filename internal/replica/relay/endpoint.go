@@ -64,8 +64,8 @@ type validatorTraffic struct {
 	sentThrough, sentTo ratelimit.Budget
 }
 
-// NewEndpoint registers the handlers of envelopes.
-func NewEndpoint(ctx *loop.Context, node Node, keys Keys) *Endpoint {
+// newEndpoint registers the handlers of envelopes.
+func newEndpoint(ctx *loop.Context, node Node, keys Keys) *Endpoint {
 	e := &Endpoint{
 		ctx: ctx, node: node, tuning: &ctx.Tuning().Peers.Relays, keys: keys, traffic: map[types.NodeID]*validatorTraffic{},
 	}
@@ -81,11 +81,11 @@ func (e *Endpoint) getTraffic(node types.NodeID) *validatorTraffic {
 	return e.traffic[node]
 }
 
-// IsBulk reports whether kind yields to consensus messages.
-func IsBulk(kind wire.Kind) bool { return kind.Priority() != wire.PriorityConsensus }
+// isBulk reports whether kind yields to consensus messages.
+func isBulk(kind wire.Kind) bool { return kind.Priority() != wire.PriorityConsensus }
 
 func getEnvelopeKind(kind wire.Kind) wire.Kind {
-	if IsBulk(kind) {
+	if isBulk(kind) {
 		return wire.KindBulkEnvelope
 	}
 	return wire.KindEnvelope

@@ -30,6 +30,6 @@ func (o *ForgedOrigin) SelfPeer() wire.Peer { return o.Peer }
 // ReplaceEndpoint gives the router a new endpoint, whose origin the caller may change.
 func (r *Router) ReplaceEndpoint() *ForgedOrigin {
 	origin := &ForgedOrigin{Node: routerNode{Table: r.table, router: r}, Peer: r.table.SelfPeer()}
-	r.envelopes = NewEndpoint(r.ctx, origin, r.envelopes.keys)
+	r.envelopes = newEndpoint(r.ctx, origin, r.envelopes.keys)
 	return origin
 }

@@ -45,7 +45,7 @@ func AttachRouter(ctx *loop.Context, table *peers.Table, keys Keys) *Router {
 	r := &Router{ctx: ctx, table: table, tuning: &ctx.Tuning().Peers.Relays, remotes: map[types.NodeID]*remote{}}
 	r.search.trigger = loop.NewTrigger(ctx, r.checkWatchedProbes)
 	node := routerNode{Table: table, router: r}
-	r.envelopes, table.Routes, ctx.Relays = NewEndpoint(ctx, node, keys), r, node
+	r.envelopes, table.Routes, ctx.Relays = newEndpoint(ctx, node, keys), r, node
 	return r
 }
 

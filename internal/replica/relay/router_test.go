@@ -398,7 +398,7 @@ func TestRelayedPrimaryThatAnswersNeedsNoFurtherSearch(t *testing.T) {
 }
 
 // Validator 0 completes one handshake per half slot, and its query lacks the remaining validators.
-func TestCrowdedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
+func TestOverloadedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
 	const validatorCount, unreachableCount = 12, 2
 	for name, test := range map[string]struct {
 		threadsPerCore                  float64

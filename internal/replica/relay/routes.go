@@ -37,7 +37,7 @@ type sentMessage struct {
 }
 
 // findRelays returns the relays for messages to node, or nil if the direct path is to carry them.
-// While a site is silent, each connection that may lead there is doubted until it has answered
+// While a site is silent, each connection that may lead there is unconfirmed until it has answered
 // a new probe. A single connection that is late may only lead to a full link or core, so bulk
 // data stays on it until it closes.
 func (r *Router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bool) {
@@ -46,18 +46,18 @@ func (r *Router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bo
 	}
 	t, now, target, site := r.table, r.ctx.Elapsed(), r.remotes[node], r.findSite(node)
 	direct := r.FindDirectRecord(node)
-	isDoubted := func(set *relaySet) bool {
+	isPathUnconfirmed := func(set *relaySet) bool {
 		return set.isInUse(now) && (t.Probes.IsOverdue(direct) || direct.ConfirmedAt < set.startedAt)
 	}
 	mayBeAtSite := (site == r.search.verdict.site || site == peers.NoLandmark) && !t.Sites.IsSameSite(node)
 	switch {
-	case isDoubted(&r.siteRelays) && mayBeAtSite && r.isSiteSilent():
+	case isPathUnconfirmed(&r.siteRelays) && mayBeAtSite && r.isSiteSilent():
 		return &r.siteRelays, true
-	case isDoubted(&r.siteRelays) && t.Probes.IsLost(node):
+	case isPathUnconfirmed(&r.siteRelays) && t.Probes.IsLost(node):
 		// A cut can affect further sites, and after it each connection waits for its own retransmission.
 		isAffected := mayBeAtSite || (r.isSiteSilent() && !t.Sites.IsSameSite(node))
 		return &r.siteRelays, direct == nil || (isAffected && !t.Timing.IsCongested())
-	case target != nil && isDoubted(&target.relays):
+	case target != nil && isPathUnconfirmed(&target.relays):
 		return &target.relays, direct == nil
 	default:
 		return nil, false
@@ -67,7 +67,7 @@ func (r *Router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bo
 func (r *Router) findRelaysForKind(node types.NodeID, kind wire.Kind) *relaySet {
 	found, carriesBulk := r.findRelays(node)
 	// The sender of a request cannot wait until a silent connection closes. Congestion silences working ones too.
-	if carriesBulk || !IsBulk(kind) || (kind.IsRelayedRequest() && r.table.Probes.IsSilent(node) && !r.table.Timing.IsCongested()) {
+	if carriesBulk || !isBulk(kind) || (kind.IsRelayedRequest() && r.table.Probes.IsSilent(node) && !r.table.Timing.IsCongested()) {
 		return found
 	}
 	return nil
@@ -84,7 +84,7 @@ func (r *Router) selectRelays(node types.NodeID, kind wire.Kind) []wire.Peer {
 	r.ctx.Random().Shuffle(len(relays), func(left, right int) {
 		relays[left], relays[right] = relays[right], relays[left]
 	})
-	if IsBulk(kind) {
+	if isBulk(kind) {
 		return relays[:min(len(relays), 1)]
 	}
 	return relays[:min(len(relays), r.tuning.CopyCount)]
@@ -95,7 +95,7 @@ func (r *Router) SendMessage(destination wire.Peer, kind wire.Kind, payload []by
 	t, now := r.table, r.ctx.Elapsed()
 	direct, relays := r.FindDirectRecord(destination.Node), r.selectRelays(destination.Node, kind)
 	// Nothing answers bulk data, so only a probe can show that it is lost.
-	needsProbe := len(relays) > 0 || (IsBulk(kind) && !t.Sites.IsSameSite(destination.Node) && t.Sites.IsWideArea())
+	needsProbe := len(relays) > 0 || (isBulk(kind) && !t.Sites.IsSameSite(destination.Node) && t.Sites.IsWideArea())
 	if needsProbe && (direct == nil || now-direct.ConfirmedAt > r.tuning.PathProbeInterval) {
 		t.Probes.Probe(destination.Node)
 	}

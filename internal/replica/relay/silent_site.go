@@ -65,9 +65,9 @@ func (r *Router) isSiteSilent() bool { return !r.hasSiteAnswered(&r.search.verdi
 // those of the last verdict were only late.
 func (r *Router) showsSilentSite(probe *searchProbe) bool {
 	wasRefuted := !r.isSiteSilent() && r.ctx.Elapsed()-r.search.verdict.SentAt < r.tuning.RouteLifetime
-	isDoubtful := wasRefuted || len(probe.siteTargets) < r.tuning.SiteProbeTargetCount || r.table.Timing.IsCongested()
+	isInconclusive := wasRefuted || len(probe.siteTargets) < r.tuning.SiteProbeTargetCount || r.table.Timing.IsCongested()
 	mayAnswer := func(node types.NodeID) bool { return !r.table.Probes.IsLost(node) }
-	if isDoubtful && (mayAnswer(probe.target) || slices.ContainsFunc(probe.siteTargets, mayAnswer)) {
+	if isInconclusive && (mayAnswer(probe.target) || slices.ContainsFunc(probe.siteTargets, mayAnswer)) {
 		return false
 	}
 	return probe.isSiteLarge && !r.hasSiteAnswered(probe) && !r.hasHeardSite(probe.site, probe.SentAt)

@@ -147,11 +147,11 @@ func (t *Task) handleResponse(a *attempt, response *Envelope, err error) {
 		t.recordVerdict(a, ErrUnusable)
 	default:
 		// A longer queue at the sources makes them no faster, and they would refuse further requests.
-		excusedWait := response.getServerWait()
+		deductedWait := response.getServerWait()
 		if t.isPaced() {
-			excusedWait = min(excusedWait, r.tuning.MaxServerWait/2)
+			deductedWait = min(deductedWait, r.tuning.MaxServerWait/2)
 		}
-		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-excusedWait)
+		r.window.recordResponse(t.sizeBytes, awaitedBytes, r.ctx.Elapsed()-a.expectedAt-deductedWait)
 		if t.hasEnded {
 			return
 		}

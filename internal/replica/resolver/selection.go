@@ -59,7 +59,7 @@ func (t *Task) selectSource() (best *source) {
 		}
 		last := t.attempts[candidate.peer.Node]
 		isTooSoon := last != nil && (now < last.repeatAt || t.onFailure != nil)
-		if candidate.delivery == nil || isTooSoon || (r.ctx.IsBlocked(candidate.peer.Node) && !t.asksBlocked) {
+		if candidate.delivery == nil || isTooSoon || (r.ctx.IsBlocked(candidate.peer.Node) && !t.usesBlocked) {
 			continue
 		}
 		if t.isThrottled(candidate, now) {

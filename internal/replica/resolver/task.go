@@ -23,8 +23,8 @@ type Request[T any] struct {
 	SizeBytes int
 	// ListSources returns the peers that may have the data, in any order. It may return none.
 	ListSources func() []wire.Peer
-	// AsksBlockedSources is for evidence, which the nodes on the other side of a fork hold.
-	AsksBlockedSources bool
+	// UsesBlockedSources is for evidence, which the nodes on the other side of a fork hold.
+	UsesBlockedSources bool
 	Kind               wire.Kind
 	// Message is encoded again for each request.
 	Message codec.Value
@@ -44,7 +44,7 @@ type Task struct {
 	origin      *originQueue
 	sizeBytes   int
 	listSources func() []wire.Peer
-	asksBlocked bool
+	usesBlocked bool
 	kind        wire.Kind
 	message     codec.Value
 	validate    func(source wire.Peer, body []byte, finish func(error))
@@ -80,7 +80,7 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 	t := &Task{
 		resolver: r, class: request.Class, origin: origin, sizeBytes: max(request.SizeBytes, r.tuning.MinChargedBytes),
 		listSources: request.ListSources, kind: request.Kind, message: request.Message,
-		asksBlocked: request.AsksBlockedSources, attempts: map[types.NodeID]*attempt{},
+		usesBlocked: request.UsesBlockedSources, attempts: map[types.NodeID]*attempt{},
 	}
 	t.sourceTimer = loop.NewTrigger(r.ctx, t.enqueueTask)
 	t.validate = func(source wire.Peer, body []byte, finish func(error)) {
@@ -105,8 +105,8 @@ func (t *Task) IsRunning() bool { return t != nil && !t.hasEnded }
 // HasSentRequest reports whether any source has been asked.
 func (t *Task) HasSentRequest() bool { return t != nil && len(t.attempts) > 0 }
 
-// HasAsked reports whether node has got a request.
-func (t *Task) HasAsked(node types.NodeID) bool { return t != nil && t.attempts[node] != nil }
+// HasRequestedFrom reports whether node has got a request.
+func (t *Task) HasRequestedFrom(node types.NodeID) bool { return t != nil && t.attempts[node] != nil }
 
 // WasRefused reports whether any source has sent a refusal or an unusable response.
 func (t *Task) WasRefused() bool { return t != nil && t.wasRefused }

@@ -11,13 +11,13 @@ import (
 // so an operator who replaces or deletes the first need not know of it.
 const copySuffix = ".copy"
 
-func (k *Keeper) locateCopy() checkpointfile.File {
+func (k *CheckpointStore) locateCopy() checkpointfile.File {
 	return checkpointfile.File{FS: k.file.FS, Path: k.file.Path + copySuffix}
 }
 
 // readDocument returns nil if there is no checkpoint. It fails if both copies are damaged, because a
 // node without its checkpoint could sign below it.
-func (k *Keeper) readDocument() (*verify.Checkpoint, error) {
+func (k *CheckpointStore) readDocument() (*verify.Checkpoint, error) {
 	document, err := k.file.Read(k.ctx.Genesis)
 	copied, _ := k.locateCopy().Read(k.ctx.Genesis) // A damaged copy is nil, and is written again.
 	if err != nil && copied != nil {
@@ -32,7 +32,7 @@ func (k *Keeper) readDocument() (*verify.Checkpoint, error) {
 }
 
 // writeDocument writes the copy first, so that it is never the older one.
-func (k *Keeper) writeDocument(document *verify.Checkpoint) error {
+func (k *CheckpointStore) writeDocument(document *verify.Checkpoint) error {
 	if err := k.locateCopy().Write(document); err != nil {
 		return err
 	}

@@ -36,8 +36,8 @@ type Checkpoint struct {
 	nodes []ledger.Node
 }
 
-// Keeper is used on the loop only.
-type Keeper struct {
+// CheckpointStore keeps the checkpoint file current. It is used on the loop only.
+type CheckpointStore struct {
 	// OnConflict is called once, when a newly finalized block contradicts the checkpoint.
 	OnConflict func()
 
@@ -62,68 +62,68 @@ type Keeper struct {
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
 // the node has no checkpoint. The caller must check GetConflict, and set OnConflict.
-func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers, transportKey types.PublicKey) (*Keeper, error) {
-	k := &Keeper{ctx: ctx, chain: chain, headers: headers, file: file, ownHeightPrefix: slices.Concat(ctx.GenesisHash[:], transportKey[:])}
+func Open(ctx *loop.Context, file checkpointfile.File, chain Chain, headers Headers, transportKey types.PublicKey) (*CheckpointStore, error) {
+	s := &CheckpointStore{ctx: ctx, chain: chain, headers: headers, file: file, ownHeightPrefix: slices.Concat(ctx.GenesisHash[:], transportKey[:])}
 	if file.FS == nil {
-		return k, nil
+		return s, nil
 	}
-	chain.Subscribe(k.handleFinalized)
-	document, err := k.readDocument()
+	chain.Subscribe(s.handleFinalized)
+	document, err := s.readDocument()
 	if document == nil {
-		return k, err
+		return s, err
 	}
-	if k.stored, err = ConvertCheckpoint(ctx.Genesis, document); err != nil {
+	if s.stored, err = ConvertCheckpoint(ctx.Genesis, document); err != nil {
 		return nil, fmt.Errorf("%s: %w", file.Path, err)
 	}
-	header := &k.stored.Header
-	_, ownHash := k.readOwnBlock()
-	k.isOwn = ownHash == header.Hash()
+	header := &s.stored.Header
+	_, ownHash := s.readOwnBlock()
+	s.isOwn = ownHash == header.Hash()
 	own, err := headers.ReadHeader(header.Height)
-	if k.isUnconfirmed = err != nil; err == nil && own.Hash() != header.Hash() {
-		k.conflict = k.newConflictError(own)
-	} else if tip, err := headers.ReadHeader(chain.Registry().Height); err == nil && k.isOwn && k.FindCheckpointAhead() == nil && tip.ConflictsWith(header) {
-		k.conflict = k.newConflictError(tip) // An earlier process has halted at this block.
+	if s.isUnconfirmed = err != nil; err == nil && own.Hash() != header.Hash() {
+		s.conflict = s.newConflictError(own)
+	} else if tip, err := headers.ReadHeader(chain.Registry().Height); err == nil && s.isOwn && s.FindCheckpointAhead() == nil && tip.ConflictsWith(header) {
+		s.conflict = s.newConflictError(tip) // An earlier process has halted at this block.
 	}
 	if chain.Registry().Height < header.Height {
-		ctx.Logger.Info("the node signs nothing until it has synced to its trusted checkpoint", "era", k.stored.Set.Era(), "height", header.Height, "file", file.Path)
+		ctx.Logger.Info("the node signs nothing until it has synced to its trusted checkpoint", "era", s.stored.Set.Era(), "height", header.Height, "file", file.Path)
 	}
-	return k, nil
+	return s, nil
 }
 
-func (k *Keeper) newConflictError(own *types.Header) error {
+func (s *CheckpointStore) newConflictError(own *types.Header) error {
 	return fmt.Errorf("block %d (%v) is not on the chain of the trusted checkpoint %s, which has block %d (%v): keep the data directory as evidence, and start with an empty one",
-		own.Height, own.Hash(), k.file.Path, k.stored.Header.Height, k.stored.Header.Hash())
+		own.Height, own.Hash(), s.file.Path, s.stored.Header.Height, s.stored.Header.Hash())
 }
 
 // GetConflict returns an error that names a stored block which contradicts the checkpoint, or nil.
-func (k *Keeper) GetConflict() error { return k.conflict }
+func (s *CheckpointStore) GetConflict() error { return s.conflict }
 
 // IsCheckpointOwn reports whether the node itself has finalized the checkpoint's block, and was not only given it.
-func (k *Keeper) IsCheckpointOwn() bool { return k.isOwn }
+func (s *CheckpointStore) IsCheckpointOwn() bool { return s.isOwn }
 
 // GetHeader returns the checkpoint's read-only block, or nil without one.
-func (k *Keeper) GetHeader() *types.Header {
-	if k.stored == nil {
+func (s *CheckpointStore) GetHeader() *types.Header {
+	if s.stored == nil {
 		return nil
 	}
-	return &k.stored.Header
+	return &s.stored.Header
 }
 
 // compareWithChain calls OnConflict if tip, or the stored block at the checkpoint's height, contradicts
 // the checkpoint. After a snapshot sync past it, that block comes only with the backfill.
-func (k *Keeper) compareWithChain(tip *types.Header) bool {
+func (s *CheckpointStore) compareWithChain(tip *types.Header) bool {
 	own := tip
-	if k.isUnconfirmed && tip.Height > k.stored.Header.Height+1 {
-		if backfilled, err := k.headers.ReadHeader(k.stored.Header.Height); err == nil {
+	if s.isUnconfirmed && tip.Height > s.stored.Header.Height+1 {
+		if backfilled, err := s.headers.ReadHeader(s.stored.Header.Height); err == nil {
 			own = backfilled
 		}
 	}
-	if own.ConflictsWith(&k.stored.Header) {
-		k.conflict = k.newConflictError(own)
-		k.OnConflict()
+	if own.ConflictsWith(&s.stored.Header) {
+		s.conflict = s.newConflictError(own)
+		s.OnConflict()
 		return false
 	}
-	k.isUnconfirmed = k.isUnconfirmed && own.Height-k.stored.Header.Height > 1
+	s.isUnconfirmed = s.isUnconfirmed && own.Height-s.stored.Header.Height > 1
 	return true
 }
 
@@ -145,52 +145,52 @@ func ConvertCheckpoint(genesis *types.Genesis, document *verify.Checkpoint) (*Ch
 
 // FindCheckpointAhead returns the checkpoint while its era is ahead of the chain's,
 // and otherwise nil. Until then the keys of the chain's set may have been withdrawn.
-func (k *Keeper) FindCheckpointAhead() *Checkpoint {
-	if k.stored != nil && k.stored.Set.Era() > k.chain.Registry().Set.Era() {
-		return k.stored
+func (s *CheckpointStore) FindCheckpointAhead() *Checkpoint {
+	if s.stored != nil && s.stored.Set.Era() > s.chain.Registry().Set.Era() {
+		return s.stored
 	}
 	return nil
 }
 
 // ListNodes returns the read-only list of the nodes that may join the mesh, and a
 // number that changes with it: the checkpoint's list until the chain has reached it.
-func (k *Keeper) ListNodes() (nodes []ledger.Node, revision uint64) {
-	registry := k.chain.Registry()
-	if k.stored != nil && len(k.stored.nodes) > 0 && k.stored.Header.Height > registry.Height {
-		return k.stored.nodes, 0
+func (s *CheckpointStore) ListNodes() (nodes []ledger.Node, revision uint64) {
+	registry := s.chain.Registry()
+	if s.stored != nil && len(s.stored.nodes) > 0 && s.stored.Header.Height > registry.Height {
+		return s.stored.nodes, 0
 	}
 	return registry.Nodes(), registry.Revision + 1
 }
 
-func (k *Keeper) handleFinalized(finalized *ledger.Finalized) {
+func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 	header, registry := finalized.Block.Header, finalized.Result.Registry
-	if k.conflict != nil || (k.stored != nil && !k.compareWithChain(&header)) {
+	if s.conflict != nil || (s.stored != nil && !s.compareWithChain(&header)) {
 		return
 	}
-	if k.isWriting || header.Height < k.nextWriteHeight || (k.checkedRevision != nil && *k.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
+	if s.isWriting || header.Height < s.nextWriteHeight || (s.checkedRevision != nil && *s.checkedRevision == registry.Revision) || !isSuitable(finalized.Block) {
 		return
 	}
-	if k.stored != nil && header.Height <= k.stored.Header.Height {
+	if s.stored != nil && header.Height <= s.stored.Header.Height {
 		return
 	}
 	next := &Checkpoint{Header: header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nodes: registry.Nodes()}
 	// A checkpoint that was given, or written by an earlier release, is replaced once the chain has confirmed it.
-	if k.checkedRevision = new(registry.Revision); k.stored != nil && (k.isOwn || k.isUnconfirmed) && k.stored.isEquivalent(next) {
+	if s.checkedRevision = new(registry.Revision); s.stored != nil && (s.isOwn || s.isUnconfirmed) && s.stored.isEquivalent(next) {
 		return
 	}
-	k.isWriting, next.since = true, k.stored.findSince(next)
-	k.ctx.RunChecked(loop.LaneSync, func() error {
-		if err := k.writeDocument(next.buildDocument(k.ctx.GenesisHash)); err != nil {
+	s.isWriting, next.since = true, s.stored.findSince(next)
+	s.ctx.RunChecked(loop.LaneSync, func() error {
+		if err := s.writeDocument(next.buildDocument(s.ctx.GenesisHash)); err != nil {
 			return err
 		}
-		return k.writeOwnBlock(&header)
+		return s.writeOwnBlock(&header)
 	}, func(err error) {
-		if k.isWriting = false; err == nil {
-			k.stored, k.isOwn = next, true
+		if s.isWriting = false; err == nil {
+			s.stored, s.isOwn = next, true
 			return
 		}
-		k.checkedRevision, k.nextWriteHeight = nil, header.Height+writeRetryBlocks
-		k.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
+		s.checkedRevision, s.nextWriteHeight = nil, header.Height+writeRetryBlocks
+		s.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
 	})
 }
 

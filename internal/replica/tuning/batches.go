@@ -22,8 +22,8 @@ type Batches struct {
 	MinForwardedBytes, MaxForwardedBytes, MinPublishedBytes int
 	// The bounds on the delay of a delivery above which a congestion window shrinks.
 	MinTargetDelay, MaxTargetDelay time.Duration
-	// A batch below MinWitnessedBytes has no witnesses, and uses no congestion window.
-	MinWitnessedBytes int
+	// A batch below MinConfirmedBytes has no confirmers, and uses no congestion window.
+	MinConfirmedBytes int
 	// MaxBundleTimeout bounds the wait for a bundle that was lost on its way to a healthy disseminator.
 	MaxBundleTimeout time.Duration
 	// HedgeDelay is the silence of a probed disseminator after which its bundles go to another too.
@@ -92,7 +92,7 @@ func newBatches(slot time.Duration) Batches {
 		MinPublishedBytes:         32 << 10,
 		MinTargetDelay:            slot / 6,
 		MaxTargetDelay:            slot / 3,
-		MinWitnessedBytes:         4 << 10,
+		MinConfirmedBytes:         4 << 10,
 		MaxBundleTimeout:          2 * slot,
 		HedgeDelay:                slot / 16,
 		MaxMissedBlocks:           2,

@@ -86,7 +86,7 @@ func (n *clusterNode) checkAllReads() {
 	}
 }
 
-func TestPrunedHistoryIsReadWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
+func TestPrunedHistoryIsReadWhileTwoArchiveNodesAreLostOrByzantine(t *testing.T) {
 	t.Parallel()
 	c := newArchiveCluster(t)
 	c.advanceTo(chainLength)
@@ -132,8 +132,8 @@ func TestNoFalseCopyOfAnArchiveNodeIsAccepted(t *testing.T) {
 	withoutBatches.Batches = nil
 	otherOutcome := testnet.Must(c.nodes[0].AnswerQuery(encodeQuery(&outcomesQuery{[]Position{{5, 1}}})))
 	for _, reply := range [][]byte{codec.Encode(chain[5].Block), codec.Encode(&withoutBatches), codec.Encode(&chain[5].Block.Results), otherOutcome} {
-		for _, liar := range c.nodes[:archiveNodeCount] {
-			liar.editReply = func(_, _ []byte) []byte { return reply }
+		for _, faulty := range c.nodes[:archiveNodeCount] {
+			faulty.editReply = func(_, _ []byte) []byte { return reply }
 		}
 		_, blockErr := n.ReadBlock(5)
 		_, excerptErr := n.ReadExcerpt(5, nil, 0)

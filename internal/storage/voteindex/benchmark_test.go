@@ -57,9 +57,9 @@ func addHistory(b *testing.B, s *Slasher, linkCount uint64, origin Origin, parts
 	requireNoError(b, s.Sync())
 }
 
-// checkPlantedOffenses plants double and surround votes by 600 keys, at distances
+// checkInjectedOffenses plants double and surround votes by 600 keys, at distances
 // from the tip that grow geometrically from 3 links to the whole history.
-func checkPlantedOffenses(b *testing.B, s *Slasher, linkCount uint64) {
+func checkInjectedOffenses(b *testing.B, s *Slasher, linkCount uint64) {
 	const offenderCount = 600
 	for key := range types.NodeID(validatorCount) {
 		round := linkCount - 2 - uint64(math.Pow(float64(linkCount-2), float64(key%offenderCount)/(offenderCount-1)))
@@ -125,7 +125,7 @@ func measureHistory(b *testing.B, linkCount uint64, origin Origin, parts ...type
 	measureChecks(b, s, "widest-vote", 100, validatorCount, func(uint64) types.Link {
 		return newLink(0, math.MaxUint64, 0)
 	})
-	checkPlantedOffenses(b, s, linkCount)
+	checkInjectedOffenses(b, s, linkCount)
 	requireNoError(b, s.Close())
 }
 

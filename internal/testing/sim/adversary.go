@@ -33,8 +33,8 @@ const (
 	SignEverything
 	// SendBadShares signs the wrong message in votes, approvals and timeouts.
 	SendBadShares
-	// LieInRecovery answers queries as an active validator at genesis.
-	LieInRecovery
+	// ForgeRecoveryReplies answers queries as an active validator at genesis.
+	ForgeRecoveryReplies
 	// ClaimDuplicate answers queries, and other messages, with `duplicate`.
 	ClaimDuplicate
 	// Withhold drops some kinds of message, and all messages to some validators.
@@ -51,8 +51,8 @@ const (
 	VaryMessages
 	// InjectMessages sends each peer its own variants of those kinds at random times.
 	InjectMessages
-	// LieInNotices tells each peer of another incarnation, and asks for the registration of each.
-	LieInNotices
+	// ForgeNotices tells each peer of another incarnation, and asks for the registration of each.
+	ForgeNotices
 	// VaryPermits proposes any kind of permit, with a list that can have ended incarnations and omit present ones.
 	VaryPermits
 
@@ -121,7 +121,7 @@ func (a *adversary) interceptSend(peer wire.Peer, kind wire.Kind, payload []byte
 	case a.hasBehavior(leaderBehaviors) && isLeaderMessage:
 	case a.hasBehavior(RelayNothing) && !isLeaderMessage && slices.Contains(blockDataKinds, kind):
 	case a.hasBehavior(Withhold) && (a.withheldKinds[kind] || a.withheldFrom.Has(peer.Node)):
-	case a.hasBehavior(LieInNotices) && kind == wire.KindIncarnation:
+	case a.hasBehavior(ForgeNotices) && kind == wire.KindIncarnation:
 		local.sendMessage(kind, a.buildNotice())
 	case a.strategy.delayedKinds[kind]:
 		a.After(a.strategy.getDelay(a.cluster.Elapsed()), func() { local.sendMessage(kind, payload) })
@@ -172,7 +172,7 @@ func (a *adversary) interceptReceive(local *endpoint, message *Message) bool {
 	if a.hasBehavior(ClaimDuplicate) && (isQuery || message.Kind == wire.KindStatus) {
 		local.sendMessage(wire.KindDuplicate, codec.Encode(&query.Nonce))
 	}
-	if a.hasBehavior(LieInRecovery) && isQuery {
+	if a.hasBehavior(ForgeRecoveryReplies) && isQuery {
 		local.sendMessage(wire.KindQueryReply, a.buildQueryReply(query.Nonce))
 		return false
 	}

@@ -102,7 +102,7 @@ func (a *adversary) handleTurn() {
 	}
 	a.handledView = view
 	a.scheduleRules()
-	if a.hasBehavior(LieInNotices) {
+	if a.hasBehavior(ForgeNotices) {
 		a.sendToNodes(a.cluster.drawNodes(0.7), wire.KindIncarnation, a.buildNotice())
 	}
 	if a.turn.Leader == a.peer.Node && a.hasBehavior(leaderBehaviors) {

@@ -62,13 +62,13 @@ func (p *process) callArchiveNode(_ context.Context, node types.NodeID, request 
 // answerQuery lets all Byzantine hosts give the same false answer, while they are a minority of the archive nodes.
 func (h *Host) answerQuery(query []byte) ([]byte, error) {
 	reply, err := h.process.index.AnswerQuery(query)
-	registry, liarCount := h.cluster.Registry(), 0
+	registry, byzantineCount := h.cluster.Registry(), 0
 	for _, node := range registry.ListArchiveNodeIDs() {
 		if h.cluster.config.Byzantine.Has(node) {
-			liarCount++
+			byzantineCount++
 		}
 	}
-	if err != nil || !h.isByzantine() || liarCount >= registry.GetArchiveMajority() {
+	if err != nil || !h.isByzantine() || byzantineCount >= registry.GetArchiveMajority() {
 		return reply, err
 	}
 	reply = slices.Clone(reply)

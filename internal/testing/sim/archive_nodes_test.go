@@ -82,16 +82,16 @@ func (s *archiveScript) restoreHosts(backup func(*Host) Backup, hosts ...*Host) 
 
 func getEmptyBackup(*Host) Backup { return Backup{} }
 
-func TestErasedNodePaysNothingTwiceWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
+func TestErasedNodePaysNothingTwiceWhileTwoArchiveNodesAreLostOrByzantine(t *testing.T) {
 	t.Parallel()
-	for _, liars := range [][]types.NodeID{nil, {0, 1}} {
-		s := startArchiveScript(t, liars...)
+	for _, byzantine := range [][]types.NodeID{nil, {0, 1}} {
+		s := startArchiveScript(t, byzantine...)
 		s.RunFor(types.MaxProtocolVersion().Rules().IDRetention)
 		erased := s.Hosts[6]
 		// The backfill of a real history outlasts the archiver's decision to skip it.
 		erased.Limits.LinkBitsPerSecond = 1e6
 		s.restoreHosts(getEmptyBackup, erased)
-		if erased.Limits = (Limits{}); liars == nil {
+		if erased.Limits = (Limits{}); byzantine == nil {
 			s.Hosts[0].Kill()
 			s.Hosts[1].Kill()
 		}

@@ -55,7 +55,7 @@ func TestPermitWithoutItsBlockDoesNotBlockFinality(t *testing.T) {
 }
 
 // Counterexample 11: an aggregator tells half the validators of a view change and dies.
-func TestTimeoutsReuniteValidatorsInDifferentViews(t *testing.T) {
+func TestTimeoutsSynchronizeValidatorsInDifferentViews(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(5)})
 	view := s.Hosts[0].View() + 1
 	aggregator := s.FindLeader(view)
@@ -110,7 +110,7 @@ func TestJustifiedEraEndingBlockIsApprovedDespiteOverdueEvidence(t *testing.T) {
 }
 
 // Counterexample 17: one validator answers everything with `duplicate`.
-func TestOneLiarSendsNobodyToStandby(t *testing.T) {
+func TestOneFalseReplyMakesNoInstanceAStandby(t *testing.T) {
 	s := startVersion4Script(t, Config{Byzantine: types.NewBitmap(0)})
 	s.Hosts[0].Behavior = ClaimDuplicate
 	s.Hosts[1].Kill()

@@ -377,8 +377,8 @@ func TestRandomKeeperFaultsPayNoIDTwice(t *testing.T) {
 func runKeeperSeed(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 9))
 	order := random.Perm(5)
-	liars := types.NewBitmap(types.NodeID(order[0]), types.NodeID(order[1]))
-	s := NewScript(t, Config{Seed: seed, Stakes: []uint64{15, 15, 15, 15, 15, 14, 14}, Byzantine: liars})
+	byzantine := types.NewBitmap(types.NodeID(order[0]), types.NodeID(order[1]))
+	s := NewScript(t, Config{Seed: seed, Stakes: []uint64{15, 15, 15, 15, 15, 14, 14}, Byzantine: byzantine})
 	correct := s.listHosts((*Host).isCorrect)
 	// Old IDs leave execution's window one after another.
 	const oldCount = 24

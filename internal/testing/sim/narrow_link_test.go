@@ -6,7 +6,7 @@ import (
 )
 
 // The payments make a queue of many slots, behind which each validator takes the other to be down. Repeated
-// timeouts and their answers used to keep the link full afterwards, in 11 of these runs. The link buffers
+// timeouts and their answers must not keep the link full afterwards. The link buffers
 // one packet, so TCP can also spend minutes in retransmission timeouts.
 func TestBurstOnAVeryNarrowLinkSettles(t *testing.T) {
 	const linkBitsPerSecond, burstBytes, runCount, minSettledCount = 100_000, 160 << 10, 12, 8

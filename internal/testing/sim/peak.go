@@ -233,7 +233,7 @@ func (r *peakRun) startHosts(stopped []*Host) {
 
 func (r *peakRun) subscribeToBlocks(hosts []*Host) {
 	for _, h := range hosts {
-		h.Replica().Batches.SubscribeToBatches(func(batch *broadcast.Batch) { r.recordBatch(h, batch) })
+		h.Replica().Batches.SubscribeToBatches(func(batch *broadcast.SignedBatch) { r.recordBatch(h, batch) })
 		h.Replica().Chain.Subscribe(func(finalized *ledger.Finalized) { r.handleFinalized(h, &finalized.Block.Header) })
 	}
 }

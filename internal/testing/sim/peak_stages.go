@@ -36,7 +36,7 @@ func (r *peakRun) recordForwarding(message *Message) {
 }
 
 // recordBatch takes a batch that has entered the pool of h.
-func (r *peakRun) recordBatch(h *Host, batch *broadcast.Batch) {
+func (r *peakRun) recordBatch(h *Host, batch *broadcast.SignedBatch) {
 	isSigner, isLeader := h.Node == batch.Sender, h.Node == h.process.turn.Leader
 	for remaining := batch.Bytes; len(remaining) > 0 && (isSigner || isLeader); {
 		transaction, rest, err := types.ParseRawTransaction(remaining)

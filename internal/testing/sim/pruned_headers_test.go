@@ -88,10 +88,10 @@ func (s *headerScript) checkProof(h *Host, height uint64) {
 	}
 }
 
-func TestPrunedHeadersAreProvenWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
+func TestPrunedHeadersAreProvenWhileTwoArchiveNodesAreLostOrByzantine(t *testing.T) {
 	t.Parallel()
-	for _, liars := range [][]types.NodeID{nil, {0, 1}} {
-		s := startHeaderScript(t, Config{Byzantine: types.NewBitmap(liars...)})
+	for _, byzantine := range [][]types.NodeID{nil, {0, 1}} {
+		s := startHeaderScript(t, Config{Byzantine: types.NewBitmap(byzantine...)})
 		s.restoreHosts(getEmptyBackup, s.Hosts[6])
 		s.waitForPrunedHeaders(s.oldHeight, s.Hosts[6])
 		// The second round continues the paths of the first.
@@ -99,7 +99,7 @@ func TestPrunedHeadersAreProvenWhileTwoArchiveNodesAreLostOrLie(t *testing.T) {
 		s.Hosts[5].CutPower()
 		s.Hosts[5].Start()
 		s.WaitForBlocks(2, s.Hosts...)
-		if liars == nil {
+		if byzantine == nil {
 			s.Hosts[0].Kill()
 			s.Hosts[1].Kill()
 		}

@@ -36,7 +36,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 	}
 	p.clearOrder()
 	p.openView, p.openedAt = p.turn.View, p.ctx.Elapsed()
-	p.removeBatches(func(batch *Batch) bool {
+	p.removeBatches(func(batch *PooledBatch) bool {
 		_, isConsumed := batch.FindHashIn(consumed)
 		return batch.lastView != 0 && batch.lastView < p.turn.View && !isConsumed
 	})
@@ -61,7 +61,7 @@ func (p *Pool) clearOrder() {
 func (p *Pool) RecordMissingBatch() { p.history.hasOpenOrder = true }
 
 // MarkOrdered records that batches are in the open block.
-func (p *Pool) MarkOrdered(batches []*Batch) {
+func (p *Pool) MarkOrdered(batches []*PooledBatch) {
 	for _, batch := range batches {
 		p.history.hasOpenOrder = true
 		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
@@ -77,7 +77,7 @@ func (p *Pool) MarkOrdered(batches []*Batch) {
 	p.notifier.RunSoon()
 }
 
-func (p *Pool) isOrderable(batch *Batch) bool {
+func (p *Pool) isOrderable(batch *PooledBatch) bool {
 	return batch.state == stateUnordered && p.hasNewIDs(batch) && (batch.lastView == 0 || p.isEligible(batch.Sender, batch.Height))
 }
 
@@ -93,8 +93,8 @@ func (p *Pool) CountOrderableBytes() (sizeBytes int) {
 
 // OrderVerified marks and returns up to maxCount verified batches for which tryOrder returns true.
 // Each sender gets an equal turn, and no more batches in the block than remain free.
-func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered []*Batch) {
-	var queue fairqueue.Queue[types.NodeID, *Batch]
+func (p *Pool) OrderVerified(maxCount int, tryOrder func(*PooledBatch) bool) (ordered []*PooledBatch) {
+	var queue fairqueue.Queue[types.NodeID, *PooledBatch]
 	for _, batch := range p.batches {
 		if batch.IsVerified() && p.isOrderable(batch) {
 			queue.Push(batch.Sender, batch)
@@ -118,7 +118,9 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*Batch) bool) (ordered 
 		}
 	}
 	if p.AreBlocksFull() {
-		slices.SortStableFunc(ordered, func(left, right *Batch) int { return CompareSizes(left.Batch.Batch, right.Batch.Batch) })
+		slices.SortStableFunc(ordered, func(left, right *PooledBatch) int {
+			return CompareSizes(left.SignedBatch.Batch, right.SignedBatch.Batch)
+		})
 	}
 	p.MarkOrdered(ordered)
 	return ordered
@@ -132,7 +134,7 @@ func CompareSizes(left, right *ledger.Batch) int {
 
 // isCountedAsSmall reports whether batch uses a part of sharedSmallBatchCount. The backlog of a stall
 // is exempt, because correct disseminators publish small batches in each of its slots.
-func (p *Pool) isCountedAsSmall(batch *Batch) bool {
+func (p *Pool) isCountedAsSmall(batch *PooledBatch) bool {
 	maxAge := time.Duration(p.tip.Height-batch.arrivalHeight+stallSlots) * p.ctx.Slot
 	return batch.CountBytes() < batch.GetChargedBytes() && p.ctx.Elapsed()-batch.waitingSince <= maxAge
 }
@@ -186,7 +188,7 @@ func (p *Pool) CountOverdueBytes(minAge time.Duration) (sizeBytes int) {
 
 // listOverdue omits the batches that a correct leader can have a reason to omit. It lists up to
 // two allowances of each sender, which bounds the fetches that private batches cause.
-func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
+func (p *Pool) listOverdue(minAge time.Duration) (overdue []*PooledBatch) {
 	freeCount := types.MaxBatchesPerBlock - sumCounts(p.orderedCounts)
 	p.excludeDistrustedTime()
 	now, listedBytes := p.ctx.Elapsed(), map[types.NodeID]int{}
@@ -206,8 +208,8 @@ func (p *Pool) listOverdue(minAge time.Duration) (overdue []*Batch) {
 
 // FindCopies yields the value of each key of searched that a pending batch has, with that
 // batch, and deletes the key.
-func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, *Batch] {
-	return func(yield func(V, *Batch) bool) {
+func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, *PooledBatch] {
+	return func(yield func(V, *PooledBatch) bool) {
 		filter := idfilter.New(searched)
 		for _, batch := range p.batches {
 			if !batch.IsPending() {
@@ -224,10 +226,10 @@ func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, 
 }
 
 // ListContents returns what the ledger executes of batches.
-func ListContents(batches []*Batch) []*ledger.Batch {
+func ListContents(batches []*PooledBatch) []*ledger.Batch {
 	contents := make([]*ledger.Batch, len(batches))
 	for index, batch := range batches {
-		contents[index] = batch.Batch.Batch
+		contents[index] = batch.SignedBatch.Batch
 	}
 	return contents
 }

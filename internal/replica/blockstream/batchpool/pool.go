@@ -44,9 +44,9 @@ const (
 // usesWindow includes rejected batches, which would otherwise accumulate during a halt.
 func (s batchState) usesWindow() bool { return s == stateUnordered || s == stateRejected }
 
-// Batch is a held batch.
-type Batch struct {
-	broadcast.Batch
+// PooledBatch is a held batch.
+type PooledBatch struct {
+	broadcast.SignedBatch
 	// IsReported says that a quorum has reported the batch at the end of an earlier view.
 	IsReported              bool
 	state                   batchState
@@ -70,13 +70,13 @@ type Pool struct {
 	tuning           *tuning.Batches
 	receiver         *broadcast.BatchReceiver
 	subscribers      []func()
-	batchSubscribers []func(*broadcast.Batch)
+	batchSubscribers []func(*broadcast.SignedBatch)
 	notifier         *loop.Trigger
 	turn             schedule.Turn
 	tip              *ledger.Registry
 	// batches is in the order of arrival.
-	batches             []*Batch
-	batchesByKey        map[broadcast.Key]*Batch
+	batches             []*PooledBatch
+	batchesByKey        map[broadcast.Key]*PooledBatch
 	unorderedBytes      map[types.NodeID]int
 	totalUnorderedBytes atomic.Int64
 	lastArrivals        map[types.NodeID]time.Duration
@@ -103,7 +103,7 @@ type Pool struct {
 func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Registry, catchUp broadcast.CatchUp) *Pool {
 	p := &Pool{
 		ctx: ctx, tuning: &ctx.Tuning().Batches, tip: registry,
-		batchesByKey: map[broadcast.Key]*Batch{}, finalHeights: map[broadcast.Key]uint64{},
+		batchesByKey: map[broadcast.Key]*PooledBatch{}, finalHeights: map[broadcast.Key]uint64{},
 		unorderedBytes: map[types.NodeID]int{}, orderedCounts: map[types.NodeID]int{}, smallCounts: map[types.NodeID]int{},
 		lastArrivals: map[types.NodeID]time.Duration{}, disseminators: map[schedule.Term][]types.NodeID{},
 		verification: verification{verifier: ledger.NewBatchVerifier(ctx.GenesisHash)},
@@ -118,7 +118,7 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 func (p *Pool) Subscribe(onChange func()) { p.subscribers = append(p.subscribers, onChange) }
 
 // SubscribeToBatches has onBatch called for each batch that enters the pool.
-func (p *Pool) SubscribeToBatches(onBatch func(*broadcast.Batch)) {
+func (p *Pool) SubscribeToBatches(onBatch func(*broadcast.SignedBatch)) {
 	p.batchSubscribers = append(p.batchSubscribers, onBatch)
 }
 
@@ -132,7 +132,7 @@ func (p *Pool) notifySubscribers() {
 func (p *Pool) HandleTurn(turn schedule.Turn) {
 	if p.turn.Schedule != nil && p.turn.Set != turn.Set {
 		clear(p.disseminators)
-		p.removeBatches(func(batch *Batch) bool {
+		p.removeBatches(func(batch *PooledBatch) bool {
 			return turn.FindTransportKey(batch.Sender) != p.turn.FindTransportKey(batch.Sender)
 		})
 	}
@@ -170,7 +170,7 @@ func (p *Pool) HasCapacity(sender types.NodeID, height uint64) bool {
 }
 
 // AdmitBatch implements broadcast.BatchHandler.
-func (p *Pool) AdmitBatch(received broadcast.Batch, isNamed bool) bool {
+func (p *Pool) AdmitBatch(received broadcast.SignedBatch, isNamed bool) bool {
 	isExcess := !p.HasCapacity(received.Sender, received.Height)
 	_, isFinal := p.finalHeights[received.Key]
 	// A validator that has fetched the tip whole can get its batches afterwards.
@@ -201,19 +201,19 @@ func (p *Pool) Publish(parts []*ledger.Batch, shape broadcast.Shape) broadcast.K
 	return published.Key
 }
 
-func (p *Pool) addBatch(added broadcast.Batch) *Batch {
-	batch := &Batch{Batch: added, state: stateFinal, arrivedAt: p.ctx.Elapsed(), waitingSince: p.ctx.Elapsed(), arrivalHeight: p.tip.Height}
+func (p *Pool) addBatch(added broadcast.SignedBatch) *PooledBatch {
+	batch := &PooledBatch{SignedBatch: added, state: stateFinal, arrivedAt: p.ctx.Elapsed(), waitingSince: p.ctx.Elapsed(), arrivalHeight: p.tip.Height}
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)
 	p.queueIDLookups(batch)
 	for _, onBatch := range p.batchSubscribers {
-		onBatch(&batch.Batch)
+		onBatch(&batch.SignedBatch)
 	}
 	return batch
 }
 
-func (p *Pool) setState(batch *Batch, state batchState) {
+func (p *Pool) setState(batch *PooledBatch, state batchState) {
 	chargedBytes := batch.GetChargedBytes()
 	if batch.state.usesWindow() {
 		p.unorderedBytes[batch.Sender] -= chargedBytes
@@ -225,8 +225,8 @@ func (p *Pool) setState(batch *Batch, state batchState) {
 	}
 }
 
-func (p *Pool) removeBatches(isRemoved func(*Batch) bool) {
-	p.batches = slices.DeleteFunc(p.batches, func(batch *Batch) bool {
+func (p *Pool) removeBatches(isRemoved func(*PooledBatch) bool) {
+	p.batches = slices.DeleteFunc(p.batches, func(batch *PooledBatch) bool {
 		if !isRemoved(batch) {
 			return false
 		}
@@ -238,7 +238,7 @@ func (p *Pool) removeBatches(isRemoved func(*Batch) bool) {
 }
 
 // Find returns the batch with key, or nil.
-func (p *Pool) Find(key broadcast.Key) *Batch { return p.batchesByKey[key] }
+func (p *Pool) Find(key broadcast.Key) *PooledBatch { return p.batchesByKey[key] }
 
 // FindContents returns the transactions of the held batch with each of hashes, or nil for it.
 // A hash is that of ledger.Batch.Hash.
@@ -255,7 +255,7 @@ func (p *Pool) FindContents(hashes []types.Hash) [][]byte {
 }
 
 // IsPending reports whether a later block can still finalize the batch, which may be nil.
-func (b *Batch) IsPending() bool { return b != nil && b.state <= stateOrdered }
+func (b *PooledBatch) IsPending() bool { return b != nil && b.state <= stateOrdered }
 
 // CountRecentSenders returns the number of disseminators whose batches have arrived in the last slot.
 func (p *Pool) CountRecentSenders() (count int) {
@@ -288,7 +288,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	if finalized.Block.Header.View >= p.openView {
 		p.clearOrder()
 	}
-	p.removeBatches(func(batch *Batch) bool {
+	p.removeBatches(func(batch *PooledBatch) bool {
 		return batch.state == stateFinal || (batch.state != stateOrdered && batch.Height+lifetimeBlocks < p.tip.Height)
 	})
 	for _, batch := range p.batches {
@@ -306,13 +306,13 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	}
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
-	p.verification.deferred = slices.DeleteFunc(p.verification.deferred, func(batch *Batch) bool { return !batch.IsPending() })
+	p.verification.deferred = slices.DeleteFunc(p.verification.deferred, func(batch *PooledBatch) bool { return !batch.IsPending() })
 	p.queueDeferredBatches()
 	p.notifier.RunSoon()
 }
 
 // countIncludedBytes adds the attestations in proportion to the transactions that a block has taken.
-func (b *Batch) countIncludedBytes(skippedBytes int) int {
+func (b *PooledBatch) countIncludedBytes(skippedBytes int) int {
 	return b.CountBytes() * (len(b.Bytes) - skippedBytes) / max(len(b.Bytes), 1)
 }
 

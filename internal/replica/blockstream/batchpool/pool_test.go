@@ -30,8 +30,8 @@ func newTestPool() *Pool {
 	return p
 }
 
-func newTestBatch(sender types.NodeID) broadcast.Batch {
-	return broadcast.Batch{Batch: &ledger.Batch{Bytes: []byte{byte(sender)}, Sender: sender}, Key: broadcast.Key{byte(sender)}}
+func newTestBatch(sender types.NodeID) broadcast.SignedBatch {
+	return broadcast.SignedBatch{Batch: &ledger.Batch{Bytes: []byte{byte(sender)}, Sender: sender}, Key: broadcast.Key{byte(sender)}}
 }
 
 func TestOnlyDisseminatorsCanSendUnorderedBatches(t *testing.T) {
@@ -50,10 +50,10 @@ func TestAbandonedBlockReturnsItsBatchesToTheNextLeader(t *testing.T) {
 		batch.MarkVerified()
 		p.AdmitBatch(batch, true)
 	}
-	p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })
+	p.OrderVerified(testValidatorCount, func(*PooledBatch) bool { return true })
 	inAncestor := newTestBatch(p.ListDisseminatorsAt(0)[0])
 	p.OpenBlock([]*ledger.Result{{BatchHashes: []types.Hash{inAncestor.Hash()}}})
-	if count := len(p.OrderVerified(testValidatorCount, func(*Batch) bool { return true })); count != schedule.MaxDisseminators-1 {
+	if count := len(p.OrderVerified(testValidatorCount, func(*PooledBatch) bool { return true })); count != schedule.MaxDisseminators-1 {
 		t.Errorf("the next leader ordered %d batches, expected the disseminators' %d outside the ancestor", count, schedule.MaxDisseminators-1)
 	}
 }
@@ -70,7 +70,7 @@ func TestSmallBatchesAreLimitedExceptAfterAStall(t *testing.T) {
 				p.AdmitBatch(batch, false)
 				p.Find(batch.Key).waitingSince -= time.Duration(ageSlots) * p.ctx.Slot
 			}
-			if count := len(p.OrderVerified(types.MaxBatchesPerBlock, func(*Batch) bool { return true })); count != expectedCount {
+			if count := len(p.OrderVerified(types.MaxBatchesPerBlock, func(*PooledBatch) bool { return true })); count != expectedCount {
 				t.Errorf("%d batches of disseminator %d were ordered at an age of %d slots, expected %d", count, position, ageSlots, expectedCount)
 			}
 		}

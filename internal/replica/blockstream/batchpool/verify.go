@@ -20,13 +20,13 @@ type verification struct {
 	// verifier belongs to LaneSignatures.
 	verifier *ledger.BatchVerifier
 	// urgent batches are in the open block. Both queues may have submitted ones.
-	urgent      []*Batch
-	queue       fairqueue.Queue[types.NodeID, *Batch]
+	urgent      []*PooledBatch
+	queue       fairqueue.Queue[types.NodeID, *PooledBatch]
 	queuedBytes int
 	// deferred batches are in no queue yet.
-	deferred []*Batch
+	deferred []*PooledBatch
 
-	unconcluded      []*Batch
+	unconcluded      []*PooledBatch
 	unconcludedBytes int
 	waiters          []func()
 	isRunning        bool
@@ -36,7 +36,7 @@ type verification struct {
 
 // queueVerification defers a batch that arrives while the node is behind. Its block is likely to be
 // final when the node gets there, and then needs no signature checks.
-func (p *Pool) queueVerification(batch *Batch) {
+func (p *Pool) queueVerification(batch *PooledBatch) {
 	p.verification.deferred = append(p.verification.deferred, batch)
 	p.queueDeferredBatches()
 }
@@ -73,9 +73,9 @@ func (p *Pool) GetVerificationDelay() time.Duration {
 	return 0
 }
 
-func (v *verification) takeJob(maxJobBytes int) (job []*Batch) {
+func (v *verification) takeJob(maxJobBytes int) (job []*PooledBatch) {
 	for sizeBytes := 0; sizeBytes < maxJobBytes && len(v.urgent)+v.queue.Len() > 0; {
-		var batch *Batch
+		var batch *PooledBatch
 		if len(v.urgent) > 0 {
 			batch, v.urgent[0], v.urgent = v.urgent[0], nil, v.urgent[1:]
 		} else {
@@ -112,7 +112,7 @@ func (p *Pool) verifyNext() {
 	if len(v.urgent) == 0 {
 		waiters, v.waiters = v.waiters, nil
 	}
-	var concluded []*Batch
+	var concluded []*PooledBatch
 	if len(waiters) > 0 || v.unconcludedBytes >= p.tuning.MaxUnconcludedBytes {
 		concluded, v.unconcluded, v.unconcludedBytes = v.unconcluded, nil, 0
 	}
@@ -138,7 +138,7 @@ func (p *Pool) verifyNext() {
 }
 
 // rejectForged blocks each sender of an invalid signature. A correct one verifies what it signs.
-func (p *Pool) rejectForged(concluded []*Batch) {
+func (p *Pool) rejectForged(concluded []*PooledBatch) {
 	var forgers types.Bitmap
 	for _, batch := range concluded {
 		if !batch.IsVerified() {

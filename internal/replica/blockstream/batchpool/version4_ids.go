@@ -16,7 +16,7 @@ const IDCheckLeadBlocks = 2 * lifetimeBlocks
 type idLookup struct {
 	// openHeight is the ledger.Result.IDCheckHeight of the open block, and leadHeight that of a block IDCheckLeadBlocks later.
 	openHeight, leadHeight uint64
-	queue                  []*Batch
+	queue                  []*PooledBatch
 	isRunning              bool
 }
 
@@ -29,9 +29,9 @@ func (p *Pool) SetIDCheckHeights(openHeight, leadHeight uint64) {
 // GetLeadIDCheckHeight returns the height below which the IDs of a new batch must be unused, or 0.
 func (p *Pool) GetLeadIDCheckHeight() uint64 { return p.ids.leadHeight }
 
-func (p *Pool) hasNewIDs(batch *Batch) bool { return batch.IsUnusedBelow(p.ids.openHeight) }
+func (p *Pool) hasNewIDs(batch *PooledBatch) bool { return batch.IsUnusedBelow(p.ids.openHeight) }
 
-func (p *Pool) queueIDLookups(batches ...*Batch) {
+func (p *Pool) queueIDLookups(batches ...*PooledBatch) {
 	if p.ids.leadHeight == 0 || !p.ctx.IDs.HasIDsBelow(p.ids.leadHeight) {
 		return
 	}

@@ -14,8 +14,8 @@ import (
 // minChargedBytes makes each limit on bytes bound the number of batches too.
 const minChargedBytes = 4 << 10
 
-// Batch is a ledger.Batch that its Sender has signed.
-type Batch struct {
+// SignedBatch is a ledger.Batch that its Sender has signed.
+type SignedBatch struct {
 	*ledger.Batch
 	Key Key
 	// Height is the Sender's finalized height.
@@ -23,7 +23,7 @@ type Batch struct {
 }
 
 // GetChargedBytes returns what the batch counts toward its Sender's limits.
-func (b *Batch) GetChargedBytes() int { return max(b.CountBytes(), minChargedBytes) }
+func (b *SignedBatch) GetChargedBytes() int { return max(b.CountBytes(), minChargedBytes) }
 
 // hasBundlesFlag is the highest bit of a batch's shape. Under Rules.HasKeepers it says that a
 // ledger.BundleList precedes the transactions.
@@ -67,7 +67,7 @@ func (m *batchMessage) encodeUncompressed() []byte {
 }
 
 // describeBatch hashes the transactions, for the signature and for the block's header.
-func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch Batch, signedMessage []byte) {
+func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch SignedBatch, signedMessage []byte) {
 	content := &ledger.Batch{
 		Bytes: m.transactions, Bundles: m.bundles, CheckedHeight: m.checkedHeight, Sender: m.signer,
 	}
@@ -76,7 +76,7 @@ func (m *batchMessage) describeBatch(genesisHash types.Hash) (batch Batch, signe
 		contentHash = content.HashWithBundles()
 	}
 	digest := types.HashInDomain("batch-content", &m.batchHeader, &contentHash)
-	return Batch{Batch: content, Key: Key(digest[:]), Height: m.height}, types.EncodeInDomain("batch", &genesisHash, &digest)
+	return SignedBatch{Batch: content, Key: Key(digest[:]), Height: m.height}, types.EncodeInDomain("batch", &genesisHash, &digest)
 }
 
 // listBatchRelays also uses the probes of the current and the previous leader, since only
@@ -103,7 +103,7 @@ func (b *Broadcaster) holdBatch(key Key, held *heldItem) {
 
 // PublishBatch signs and sends the concatenation of parts, which are not empty. height
 // is the own finalized height. The caller calls Forget when it has no use for the batch.
-func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape Shape) Batch {
+func (b *Broadcaster) PublishBatch(height uint64, parts []*ledger.Batch, shape Shape) SignedBatch {
 	self, _ := b.peers.Self()
 	path := route{signer: self, leader: b.turn.Leader, shape: shape, relays: b.listBatchRelays(), sites: b.sites}
 	header := batchHeader{route: path, era: b.turn.Set.Era(), height: height, checkedHeight: parts[0].CheckedHeight}

@@ -22,7 +22,7 @@ type BatchHandler interface {
 	HasCapacity(signer types.NodeID, height uint64) bool
 	// AdmitBatch reports whether it keeps batch, and then calls Forget once it does not.
 	// isNamed says that a leader has ordered or announced the batch.
-	AdmitBatch(batch Batch, isNamed bool) bool
+	AdmitBatch(batch SignedBatch, isNamed bool) bool
 }
 
 // CatchUp takes the batches that BatchHandler refuses while the node lags. See blockbody.Exchange.

@@ -28,12 +28,12 @@ type testNode struct {
 	*looptest.Node
 	broadcaster *StreamReceiver
 	payloads    [][]byte
-	batches     []Batch
+	batches     []SignedBatch
 }
 
 func (n *testNode) HasCapacity(types.NodeID, uint64) bool { return true }
 
-func (n *testNode) AdmitBatch(batch Batch, _ bool) bool {
+func (n *testNode) AdmitBatch(batch SignedBatch, _ bool) bool {
 	n.batches = append(n.batches, batch)
 	return true
 }
@@ -190,9 +190,9 @@ func TestAlteredBatchIsRefusedAndRepaired(t *testing.T) {
 
 func TestOnlyTheLeaderCanSignASegment(t *testing.T) {
 	network, leader, others := startValidators()
-	impostor, victim := others[0].broadcaster, others[1]
-	impostor.turn.Leader = others[0].Peer.Node
-	impostor.PublishSegment([]byte("signed by another validator"), ShapeDirect)
+	forger, victim := others[0].broadcaster, others[1]
+	forger.turn.Leader = others[0].Peer.Node
+	forger.PublishSegment([]byte("signed by another validator"), ShapeDirect)
 	unsigned := codec.Encode(&segment{view: testView, route: route{signer: leader.Peer.Node}, payload: []byte("unsigned")})
 	others[0].Context.Send(victim.Peer, wire.KindSegment, unsigned)
 	if network.RunFor(time.Second); len(victim.payloads) > 0 {

@@ -261,7 +261,7 @@ func (r *Repairer) sortFailingLast(task *resolver.Task, offerers []wire.Peer) []
 	var asked, serving, failing []wire.Peer
 	for _, peer := range offerers {
 		switch delivery := r.peers.Deliveries.FindDelivery(peer); {
-		case task.HasAsked(peer.Node):
+		case task.HasRequestedFrom(peer.Node):
 			asked = append(asked, peer)
 		case delivery != nil && delivery.UnservedSince == 0:
 			serving = append(serving, peer)

@@ -53,7 +53,7 @@ func newAvailability(set *types.ValidatorSet, leader types.NodeID, limits orderL
 }
 
 // TryOrder reports whether batch is the next of the block. Otherwise the next request may announce it.
-func (a *availability) TryOrder(batch *batchpool.Batch) bool {
+func (a *availability) TryOrder(batch *batchpool.PooledBatch) bool {
 	named := a.announcedByKey[batch.Key]
 	if named == nil {
 		named = a.nameBatch(batch)
@@ -66,7 +66,7 @@ func (a *availability) TryOrder(batch *batchpool.Batch) bool {
 }
 
 // nameBatch returns nil if the block has no capacity for batch.
-func (a *availability) nameBatch(batch *batchpool.Batch) *namedBatch {
+func (a *availability) nameBatch(batch *batchpool.PooledBatch) *namedBatch {
 	named := &namedBatch{key: batch.Key, sender: batch.Sender, stake: a.set.Find(a.leader).Stake}
 	sizeBytes := batch.GetChargedBytes()
 	switch {

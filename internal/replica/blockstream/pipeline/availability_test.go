@@ -31,7 +31,7 @@ func newTestAvailability(stakes ...uint64) *availability {
 func (a *availability) orderBatches(sender types.NodeID, first, last byte) (ordered []byte) {
 	for index := first; index < last; index++ {
 		content := &ledger.Batch{Bytes: make([]byte, testBatchBytes), Sender: sender}
-		if a.TryOrder(&batchpool.Batch{Batch: broadcast.Batch{Batch: content, Key: broadcast.Key{byte(sender), index}}}) {
+		if a.TryOrder(&batchpool.PooledBatch{SignedBatch: broadcast.SignedBatch{Batch: content, Key: broadcast.Key{byte(sender), index}}}) {
 			ordered = append(ordered, index)
 		}
 	}

@@ -191,7 +191,7 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	sizeBytes := 0
 	current.isUnblocked, current.isExecutionBehind = false, false
 	isWaitingForIDs := p.isWaitingForIDs()
-	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.Batch) bool {
+	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.PooledBatch) bool {
 		current.isExecutionBehind = current.executingBytes+sizeBytes >= p.tuning.MaxExecutingBytes
 		if current.isFull || isWaitingForIDs || current.isExecutionBehind || !current.availability.TryOrder(batch) {
 			return false

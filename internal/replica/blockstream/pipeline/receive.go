@@ -212,7 +212,7 @@ func (p *Pipeline) countNamedBytes(r *reception) (heldBytes, missingCount int) {
 
 // addHeldBatches executes the ordered batches up to the first missing one.
 func (p *Pipeline) addHeldBatches(r *reception) {
-	var held []*batchpool.Batch
+	var held []*batchpool.PooledBatch
 	for _, key := range r.orderedKeys[r.addedCount:] {
 		batch := p.batches.Find(key)
 		if batch == nil {

@@ -54,7 +54,7 @@ func TestAnnouncedBatchesAreLimitedAfterTheSeal(t *testing.T) {
 	}
 	content := &ledger.Batch{Bytes: make([]byte, types.MaxBatchBytes), Sender: 1}
 	for _, key := range keys[:heldCount] {
-		p.batches.AdmitBatch(broadcast.Batch{Batch: content, Key: key}, true)
+		p.batches.AdmitBatch(broadcast.SignedBatch{Batch: content, Key: key}, true)
 	}
 	network.RunFor(p.tuning.ProcessingDelay)
 	inquiryCount = 0

@@ -212,7 +212,7 @@ func TestCatchUpWaitsForAQuorumAndForProvenBlocks(t *testing.T) {
 	}
 }
 
-func TestCatchUpDismissesAClaimOnlyAfterASlotWithoutAProof(t *testing.T) {
+func TestCatchUpDiscardsAClaimOnlyAfterASlotWithoutAProof(t *testing.T) {
 	const slot = time.Second
 	type step struct{ era, height, provenHeight uint64 }
 	set := newNetwork(10, 10, 10).registry.Set

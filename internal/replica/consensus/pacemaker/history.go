@@ -78,7 +78,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		usage := float64(duration) / float64(p.tuning.IdleLimit)
 		h.recordMeasurement(min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
 	}
-	if !timeout.reason.blamesLeader() || p.hasLeaderStopped() {
+	if !timeout.reason.isLeaderFault() || p.hasLeaderStopped() {
 		return
 	}
 	// A leader that fails again may be faulty, which says nothing about the network.

@@ -185,8 +185,8 @@ func (s *script) enterView(view types.View) {
 	s.EnterView(s.now, turn)
 }
 
-func TestEarlyTimeoutsSpareEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
-	for reason, provoke := range map[Reason]func(*script){
+func TestEarlyTimeoutsExemptEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
+	for reason, trigger := range map[Reason]func(*script){
 		ReasonSlow:         func(s *script) { s.health[s.view.Leader] = peers.Slow },
 		ReasonOmitsBatches: func(s *script) { s.ReportLeader(s.view.View, ReasonOmitsBatches, "") },
 		ReasonNoQuorum:     func(s *script) { s.RecordProposal(s.now-slot/2, s.view.View) },
@@ -196,7 +196,7 @@ func TestEarlyTimeoutsSpareEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
 			s.enterView(view)
 			s.history.scale = s.tuning.MaxScale
 			clear(s.failureCounts)
-			if provoke(s); !s.Advance(Input{Now: s.now, IsProposalOutdated: reason == ReasonNoQuorum}).Sign {
+			if trigger(s); !s.Advance(Input{Now: s.now, IsProposalOutdated: reason == ReasonNoQuorum}).Sign {
 				sparedViews = append(sparedViews, view)
 			} else if s.view.timeout.reason != reason {
 				t.Fatalf("view %d ended because %v, expected %v", view, s.view.timeout.reason, reason)

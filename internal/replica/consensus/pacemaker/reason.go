@@ -43,7 +43,7 @@ func (r Reason) isEarly() bool { return r >= ReasonSlow }
 
 func (r Reason) isDeadline() bool { return r == ReasonSilent || r == ReasonLate }
 
-func (r Reason) blamesLeader() bool {
+func (r Reason) isLeaderFault() bool {
 	return r.isDeadline() || r == ReasonRefused || r == ReasonOmitsBatches
 }
 
@@ -78,8 +78,8 @@ func (p *Pacemaker) findReason(in Input) Reason {
 // hasEarlyTimeoutBudget is false in the same views at all validators that have spent it, so that
 // wrong verdicts cannot end every view.
 func (p *Pacemaker) hasEarlyTimeoutBudget() bool {
-	isSpared := uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
-	return p.history.earlyTimeoutCount < p.tuning.MaxEarlyTimeouts || !isSpared
+	hasFullLimit := uint64(p.view.View)%p.tuning.FullLimitViewInterval == 0
+	return p.history.earlyTimeoutCount < p.tuning.MaxEarlyTimeouts || !hasFullLimit
 }
 
 // isOverloaded reports whether every leader would look slow, and a view change take as long as a block.

@@ -51,11 +51,11 @@ type ballotState struct {
 	collectors []wire.Peer
 }
 
-// addRequester always has room for the leader, so that peers cannot displace it by
+// addRequester always accepts the leader, so that peers cannot displace it by
 // repeating its request first.
 func addRequester(requesters []wire.Peer, peer wire.Peer, leader types.NodeID) []wire.Peer {
-	hasRoom := len(requesters) < maxRequesters || peer.Node == leader
-	if !hasRoom || slices.Contains(requesters, peer) {
+	hasCapacity := len(requesters) < maxRequesters || peer.Node == leader
+	if !hasCapacity || slices.Contains(requesters, peer) {
 		return requesters
 	}
 	return append(requesters, peer)

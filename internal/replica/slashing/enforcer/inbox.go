@@ -130,11 +130,11 @@ func (e *Enforcer) takeBatch(b *inbox) (batch []*submission) {
 		case e.answerEarly(submitted):
 		case submitted.evidence == nil || b.hadInvalidSignature:
 			batch = append(batch, submitted)
-		case voteindex.IsSubset(submitted.listAccused(), named):
+		case voteindex.IsSubset(submitted.listClaimedOffenders(), named):
 			b.queue.Push(from, submitted)
 			requeueCount++
 		default:
-			batch, named = append(batch, submitted), named.Union(submitted.listAccused())
+			batch, named = append(batch, submitted), named.Union(submitted.listClaimedOffenders())
 		}
 	}
 	return batch

@@ -141,7 +141,7 @@ func (c *replication) addRequest(r *request) (needsCopy bool) {
 // addSubmission reports whether an accepted submission needs a copy.
 func (c *replication) addSubmission(submitted *submission) bool {
 	offenders := voteindex.FilterSigners(
-		submitted.listAccused().Intersect(c.pending.Offenders),
+		submitted.listClaimedOffenders().Intersect(c.pending.Offenders),
 		func(key types.NodeID) bool {
 			return !c.holdings[key].isReplicated
 		},

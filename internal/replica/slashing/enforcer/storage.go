@@ -44,7 +44,7 @@ func (e *Enforcer) storeSubmissions(submissions []*submission, done func()) {
 					return err
 				}
 			}
-			if submitted.votes != nil && !submitted.isSought {
+			if submitted.votes != nil && !submitted.hasVerifiedConflict {
 				results[index].claims = e.voteCheckServer.claims.ListConflicts(submitted.votes)
 			}
 		}

@@ -58,9 +58,9 @@ type submission struct {
 	isVerified bool
 	// isObserved marks votes from a consensus message, and isCertificate those that are taken to have a permit.
 	isObserved, isCertificate bool
-	// isClaim marks votes from a vote check that conflict with others, and isSought those for which the others
+	// isClaim marks votes from a vote check that conflict with others, and hasVerifiedConflict those for which the others
 	// are verified already.
-	isClaim, isSought bool
+	isClaim, hasVerifiedConflict bool
 	// isRecorded marks votes that a recent block has.
 	isRecorded bool
 	// copied is set for votes that a peer has accepted from a client.
@@ -84,8 +84,8 @@ func (s *submission) sendVerdict(verdict Verdict) {
 	}
 }
 
-// listAccused returns the keys that the submission can convict.
-func (s *submission) listAccused() types.Bitmap {
+// listClaimedOffenders returns the keys that the submission can convict.
+func (s *submission) listClaimedOffenders() types.Bitmap {
 	if s.votes != nil {
 		return s.votes.Signers
 	}
@@ -165,7 +165,7 @@ func (e *Enforcer) answerEarly(submitted *submission) bool {
 	if submitted.done == nil && submitted.votes != nil && e.known.hasVotes(submitted.votes) {
 		return true
 	}
-	if !e.hasEvidenceAgainst(submitted.listAccused()) {
+	if !e.hasEvidenceAgainst(submitted.listClaimedOffenders()) {
 		return false
 	}
 	submitted.sendVerdict(e.buildSuccess(submitted))
@@ -178,7 +178,7 @@ func (e *Enforcer) hasEvidenceAgainst(keys types.Bitmap) bool {
 }
 
 func (e *Enforcer) buildSuccess(submitted *submission) Verdict {
-	accused := submitted.listAccused()
+	accused := submitted.listClaimedOffenders()
 	withDeposit := voteindex.FilterSigners(accused, e.registry.HasDeposit)
 	if len(withDeposit) == 0 {
 		return Verdict{Status: StatusNoDeposit, Validators: accused}

@@ -93,10 +93,10 @@ func (e *Enforcer) runVoteCheck() {
 	})
 }
 
-// verifyClaim indexes the votes of a valid claim whatever the quotas. Unless isSought, the claims that conflict with
+// verifyClaim indexes the votes of a valid claim whatever the quotas. Unless hasVerifiedConflict, the claims that conflict with
 // it are verified next, so a forged claim costs one signature check. Its holder loses all its claims.
-func (e *Enforcer) verifyClaim(claim voteindex.Claim, isSought bool) {
-	submitted := &submission{votes: claim.Votes, isClaim: true, isSought: isSought, done: func(verdict Verdict) {
+func (e *Enforcer) verifyClaim(claim voteindex.Claim, hasVerifiedConflict bool) {
+	submitted := &submission{votes: claim.Votes, isClaim: true, hasVerifiedConflict: hasVerifiedConflict, done: func(verdict Verdict) {
 		if verdict.Status == StatusInvalid {
 			e.ctx.Run(loop.LaneSlasher, func() { e.voteCheckServer.claims.RemoveHolder(claim.Holder) }, nil)
 		}

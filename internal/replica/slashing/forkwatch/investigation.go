@@ -107,7 +107,7 @@ func (i *investigation) examineBranch(branch *voteindex.Branch, done func(isConf
 func (i *investigation) fetchResponse(peer wire.Peer, query *request, next func(*response)) {
 	resolver.Fetch(i.resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindForkRequest, Message: query,
-		ListSources: func() []wire.Peer { return []wire.Peer{peer} }, AsksBlockedSources: true,
+		ListSources: func() []wire.Peer { return []wire.Peer{peer} }, UsesBlockedSources: true,
 		Validate: func(_ wire.Peer, answer *response, finish func(error)) {
 			if !answer.isAnswerTo(query) {
 				finish(resolver.ErrUnusable)

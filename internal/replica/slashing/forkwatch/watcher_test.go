@@ -164,7 +164,7 @@ func TestLaggingPeerIsNoFork(t *testing.T) {
 	}
 }
 
-func TestLiarCannotHaltANodeOrUseItsCPU(t *testing.T) {
+func TestByzantinePeerCannotHaltANodeOrUseItsCPU(t *testing.T) {
 	const slotCount = 100
 	for name, forgeVotes := range map[string]func(*types.Aggregate){
 		"no quorum":         func(*types.Aggregate) {},

@@ -140,7 +140,7 @@ func (f *fixture) addAnswer(slots float64, outcome record.Outcome) {
 	})
 }
 
-var doctoredHistories = []struct {
+var tamperedHistories = []struct {
 	name          string
 	changePlan    func(*plan)
 	changeHistory func(*fixture)
@@ -269,8 +269,8 @@ var doctoredHistories = []struct {
 	{"late takeover", func(p *plan) { p.takeoverSlot += 0.5 }, nil, takeover, "did not take over"},
 }
 
-func TestDoctoredHistoryFails(t *testing.T) {
-	for _, test := range doctoredHistories {
+func TestTamperedHistoryFails(t *testing.T) {
+	for _, test := range tamperedHistories {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			p := newPlan()

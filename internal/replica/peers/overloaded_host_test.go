@@ -26,7 +26,7 @@ func TestWaitsForACoreAreNoDistance(t *testing.T) {
 	}
 }
 
-func TestCrowdedHostIsCongestedUntilItsThreadsAreIdle(t *testing.T) {
+func TestOverloadedHostIsCongestedUntilItsThreadsAreIdle(t *testing.T) {
 	network, nodes := peerstest.ConnectNodes(0, 1)
 	var threadsPerCore float64
 	nodes[0].Context.MonitorLag(func() float64 { return threadsPerCore })

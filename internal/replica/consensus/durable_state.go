@@ -32,8 +32,8 @@ func (s *storedProofs) Code(c *codec.Coder) {
 	}
 }
 
-// storage makes the status durable before a signature rests on it.
-type storage struct {
+// durableState makes the status durable before a signature rests on it.
+type durableState struct {
 	*core
 	// lostProofs were in the stored status, but a damaged disk has lost their blocks.
 	lostProofs []*protocol.Proof
@@ -50,13 +50,13 @@ type storage struct {
 }
 
 // recordRollback makes later starts know of the rollback, which a sync of the lost blocks would hide.
-func (s *storage) recordRollback() error {
+func (s *durableState) recordRollback() error {
 	s.isRolledBack = true
 	return s.Signer.RecordRollback()
 }
 
 // restoreStatus loads the stored proofs with their blocks. It returns the last view in which this disk may have signed, or nil.
-func (s *storage) restoreStatus(record signer.Stored) (lastSignedView *types.View, _ error) {
+func (s *durableState) restoreStatus(record signer.Stored) (lastSignedView *types.View, _ error) {
 	s.isRolledBack = record.IsDamaged || record.IsOutdated
 	if checkpoint := s.GetCheckpointHeader(); checkpoint != nil && checkpoint.Height > s.status.GetHeight() {
 		s.isRolledBack = true
@@ -108,7 +108,7 @@ func (s *storage) restoreStatus(record signer.Stored) (lastSignedView *types.Vie
 
 // listRecoverableProofs returns the lost proofs whose blocks are back, or can be fetched from their signers. Each may be the only
 // reachable copy, and the vote watermark can forbid the votes that would rebuild it.
-func (s *storage) listRecoverableProofs() []*protocol.Proof {
+func (s *durableState) listRecoverableProofs() []*protocol.Proof {
 	s.lostProofs = slices.DeleteFunc(s.lostProofs, func(proof *protocol.Proof) bool { return !s.status.IsHigher(proof) })
 	return slices.DeleteFunc(slices.Clone(s.lostProofs), func(proof *protocol.Proof) bool {
 		return !s.Chain.HasExecutedBlock(proof.Header.Hash()) && (proof.IsFinal() || !s.Peers.Role().CanVote())
@@ -117,7 +117,7 @@ func (s *storage) listRecoverableProofs() []*protocol.Proof {
 
 // getStoredHeight returns the highest missing block that the checkpoint or a lost proof shows to be final, or zero.
 // A lost permit or certificate(J) does not count, because all copies of its block may be gone.
-func (s *storage) getStoredHeight() uint64 {
+func (s *durableState) getStoredHeight() uint64 {
 	height := s.findMissingHeight(s.GetCheckpointHeader())
 	for _, proof := range s.lostProofs {
 		if proof.IsFinal() {
@@ -128,20 +128,20 @@ func (s *storage) getStoredHeight() uint64 {
 }
 
 // isSlow reports whether the disk keeps the validator from voting in time.
-func (s *storage) isSlow() bool {
+func (s *durableState) isSlow() bool {
 	limit := s.ctx.Tuning().Views.SlowDiskDelay
 	return s.lastDuration > limit || (len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > limit)
 }
 
 // isHung reports whether a request has waited for hungDiskDelay.
-func (s *storage) isHung() bool {
+func (s *durableState) isHung() bool {
 	return len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > hungDiskDelay
 }
 
 // storeAndSign fsyncs the executed blocks, then the proofs and watermarks, and only then
 // signs (rule 1). done, unless nil, gets the proofs that were stored. LaneDisk is FIFO,
 // so signatures leave in the order in which they were decided.
-func (s *storage) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
+func (s *durableState) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
 	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
 	if request.Fence == nil {
@@ -168,12 +168,12 @@ func (s *storage) storeAndSign(request signer.Request, done func(response signer
 
 // afterStore calls done with proofs that are durable and at least as high as
 // the present ones.
-func (s *storage) afterStore(done func(stored *protocol.Status)) {
+func (s *durableState) afterStore(done func(stored *protocol.Status)) {
 	s.waiting = append(s.waiting, done)
 	s.storeForWaiting()
 }
 
-func (s *storage) storeForWaiting() {
+func (s *durableState) storeForWaiting() {
 	waiting := s.waiting
 	if s.isStoring || len(waiting) == 0 {
 		return
