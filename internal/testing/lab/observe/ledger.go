@@ -18,7 +18,10 @@ import (
 )
 
 const (
-	maxConcurrentReads = 8
+	// maxConcurrentReads hides the round trips and handshakes of a read per member from distant nodes.
+	maxConcurrentReads = 48
+	// maxBufferedBlocks are held in memory with their entries.
+	maxBufferedBlocks = 8
 	// readTimeout bounds the attempts of one read.
 	readTimeout = 30 * time.Second
 	// statusTimeout bounds the wait for a node that is paused.
@@ -145,8 +148,8 @@ func (o *Observer) readBalances(
 
 // ReadChain records the blocks, entries, eras and evidence between two states.
 func (o *Observer) ReadChain(ctx context.Context, opening, closing *record.LedgerState) error {
-	for firstHeight := opening.Height + 1; firstHeight <= closing.Height; firstHeight += maxConcurrentReads {
-		count := int(min(maxConcurrentReads, closing.Height+1-firstHeight))
+	for firstHeight := opening.Height + 1; firstHeight <= closing.Height; firstHeight += maxBufferedBlocks {
+		count := int(min(maxBufferedBlocks, closing.Height+1-firstHeight))
 		blocks, err := readConcurrently(ctx, o, count, func(ctx context.Context, c *client.Client, offset int) (*blockWithEntries, error) {
 			return o.readBlock(ctx, c, firstHeight+uint64(offset))
 		})
