@@ -174,6 +174,8 @@ func (t *Task) validateResponse() {
 			r.chargeRetry(t.class, -t.sizeBytes/r.tuning.RetryDivisor)
 			r.uplink.creditReceived(len(body))
 			t.Cancel()
+		} else if t.isExpired {
+			t.failTask()
 		}
 		if t.hasEnded {
 			return

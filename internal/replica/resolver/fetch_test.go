@@ -7,6 +7,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -83,6 +84,31 @@ func TestFetchWithTimeoutAsksEachSourceOnce(t *testing.T) {
 		}
 	}
 	c.requireRequestCounts(2, 1)
+}
+
+func TestTimeoutAwaitsAValidationInProgress(t *testing.T) {
+	const timeout, validationDuration = slot, 3 * slot
+	c := newCluster(t, 2, resolver.Blocking)
+	for _, verdict := range []error{nil, resolver.ErrUnusable} {
+		var task *resolver.Task
+		var validationCount, failureCount int
+		request := (&fetchGroup{sources: c.servers}).buildRequest(resolver.Live, 0)
+		request.Timeout, request.OnFailure = timeout, func() { failureCount++ }
+		request.Validate = func(_ wire.Peer, _ *resolver.Encoded, finish func(error)) {
+			c.client.Context.After(validationDuration, func() {
+				if validationCount++; !task.IsRunning() {
+					t.Errorf("verdict %v: the task ended during its validation", verdict)
+				}
+				finish(verdict)
+			})
+		}
+		task = resolver.Fetch(c.client.resolver, request)
+		c.RunFor(time.Minute)
+		if hasFailed := failureCount == 1; task.IsRunning() || validationCount != 1 || hasFailed != (verdict != nil) {
+			t.Errorf("verdict %v: IsRunning is %t after %d validations and %d failures",
+				verdict, task.IsRunning(), validationCount, failureCount)
+		}
+	}
 }
 
 func TestOriginWithStalledSourcesIsBoundedAndDelaysNoOther(t *testing.T) {

@@ -32,7 +32,8 @@ type Request[T any] struct {
 	// nil completes the fetch. Any error continues it, and blocks source unless it is ErrUnusable.
 	Validate func(source wire.Peer, response *T, finish func(error))
 	// Timeout, unless zero, makes the fetch ask each source once. It then ends with a call of
-	// OnFailure after Timeout, or as soon as no source is left.
+	// OnFailure after Timeout, or as soon as no source is left. A validation in progress is awaited,
+	// because a host that needs longer than Timeout for each would never complete the fetch.
 	Timeout   time.Duration
 	OnFailure func()
 }
@@ -52,6 +53,8 @@ type Task struct {
 	onFailure func()
 
 	isQueued, hasEnded, wasRefused bool
+	// isExpired says that the timeout has passed.
+	isExpired bool
 	// isRetry says that the next request is charged to the retry budget.
 	isRetry bool
 	// isInThrottledTasks is set while Resolver.throttledTasks contains the task.
@@ -93,7 +96,7 @@ func Fetch[T any, P codec.Pointer[T]](r *Resolver, request Request[T]) *Task {
 	}
 	if request.Timeout > 0 {
 		t.onFailure = request.OnFailure
-		r.ctx.After(request.Timeout, t.failTask)
+		r.ctx.After(request.Timeout, t.handleTimeout)
 	}
 	t.enqueueTask()
 	return t
@@ -147,6 +150,12 @@ func (t *Task) RefreshSources() {
 		t.dequeueTask()
 		t.isRetry = t.isRetry && best.delivery.FailureCount > 0
 		t.enqueueTask()
+	}
+}
+
+func (t *Task) handleTimeout() {
+	if t.isExpired = true; len(t.responses) == 0 {
+		t.failTask()
 	}
 }
 
