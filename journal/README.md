@@ -448,6 +448,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A failover led to another network](failover-to-another-network.md)
 - [A dishonest node misstated balances, rewards and details, and omitted entries](false-balances.md)
 - [Statements and `watch` printed a dishonest node's transfers](false-entries.md)
+- [A dishonest node passed the genesis balance as the latest one](genesis-balance-passed-as-latest.md)
 - [A receipt was verified against the node's own genesis](genesis-through-a-tunnel.md)
 - [One dishonest node had an ID paid twice](id-paid-twice-through-a-dishonest-node.md)
 - [Exit code 1 for a settled transfer on a lagging node](lagging-node-denied-settled-transfer.md)
@@ -565,7 +566,6 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 
 ### Tests and checkers
 
-- [A dishonest node passed the genesis balance as the latest one](genesis-balance-passed-as-latest.md)
 - [The golden tests shared a saved checkpoint](golden-tests-shared-a-checkpoint.md)
 - [Two JavaScript tests failed now and then](intermittent-javascript-tests.md)
 - [A mutant depended on a rare seed](mutant-that-only-a-rare-seed-found.md)

@@ -59,14 +59,14 @@ func writeVector(fileName string, value any) {
 }
 
 func TestManualHasTheVoteVector(t *testing.T) {
-	manual := strings.Join(strings.Fields(string(testnet.Must(os.ReadFile("../docs/slashing.md")))), "")
+	manual := strings.Join(strings.Fields(string(testnet.Must(os.ReadFile("../docs/formats-evidence.md")))), "")
 	key := testnet.Must(bls.ParseSecretKey([32]byte{31: 42}))
 	link := types.Link{Source: types.Checkpoint{Round: 5, Hash: types.Hash{0xaa}}, Target: types.Checkpoint{Round: 10_000_000_004, Hash: types.Hash{0xbb}}}
 	message := link.VoteMessage(types.Hash{0x11})
 	signature := testnet.Must(bls.NewScheme().Aggregate([]bls.Share{key.Sign(message)}))
 	for _, expected := range []string{key.PublicKey().String(), hex.EncodeToString(message), signature.String()} {
 		if !strings.Contains(manual, expected) {
-			t.Errorf("docs/slashing.md lacks %s", expected)
+			t.Errorf("docs/formats-evidence.md lacks %s", expected)
 		}
 	}
 }

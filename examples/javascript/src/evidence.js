@@ -1,4 +1,4 @@
-// Evidence records, as docs/slashing.md defines them.
+// Evidence records, as docs/formats-evidence.md defines them.
 import { isDeepStrictEqual } from 'node:util';
 import { computeHash, createListEncoder, encodeBytes48, requireCondition, requireKnownKeys } from './encoding.js';
 import { verifyKeyPossession } from './genesis.js';

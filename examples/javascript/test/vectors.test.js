@@ -1,4 +1,4 @@
-// Offline tests against the vectors that docs/test-vectors.md and docs/slashing.md publish.
+// Offline tests against the vectors that docs/test-vectors.md and docs/formats-evidence.md publish.
 import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';

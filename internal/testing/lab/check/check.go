@@ -1,5 +1,5 @@
 // Package check tests recorded histories against Marrow's promises, which
-// docs/guarantees.md states. It is written from the documented formats alone, and
+// docs/guarantees.md and docs/ledger-guarantees.md state. It is written from the documented formats alone, and
 // uses the product's types only as JSON containers: hashing, signatures, quorums,
 // the conflict rule and the ledger are deliberately implemented a second time here.
 package check
