@@ -180,7 +180,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	overdueDelay := p.Quota.tuning.OverdueDelay
 	p.Quota.adjustLimit(blockLoad{
 		overdueBytes: p.countWaitingBytes(overdueDelay), lateBytes: p.countWaitingBytes(overdueDelay / 2),
-		validatorCount: len(finalized.Result.Registry.Set.Validators()),
+		deferredBytes: p.countDeferredBytes(), validatorCount: len(finalized.Result.Registry.Set.Validators()),
 		fullBlockBytes: p.batches.EstimateFullBlockBytes(), peakBlockBytes: p.batches.GetPeakBlockBytes(),
 		slotInterval: slotInterval, finalityDelay: p.getTimeSinceSeal(), hasFailedView: hasFailedView,
 	})
@@ -197,6 +197,15 @@ func (p *Pool) countWaitingBytes(delay time.Duration) (sizeBytes int) {
 		if !pending.isRefused && !pending.lacksKeeper && !isOperation {
 			sizeBytes += len(pending.transaction.Bytes)
 		}
+	}
+	return sizeBytes
+}
+
+// countDeferredBytes returns the size of the transfers that wait for a keeper or for a change of the ledger.
+func (p *Pool) countDeferredBytes() int {
+	sizeBytes := p.unattestedBytes.GetTotal()
+	for _, pending := range p.refused {
+		sizeBytes += len(pending.transaction.Bytes)
 	}
 	return sizeBytes
 }

@@ -27,6 +27,8 @@ func (s rateSample) computeBytesPerSlot(slot time.Duration) int {
 type blockLoad struct {
 	// overdueBytes of the remaining transactions have waited for OverdueDelay, and lateBytes for half as long.
 	overdueBytes, lateBytes int
+	// deferredBytes of them lack a keeper, or the ledger refuses them.
+	deferredBytes int
 	// fullBlockBytes is what the rules allow, and peakBlockBytes what a recent block has carried.
 	fullBlockBytes, peakBlockBytes int
 	validatorCount                 int
@@ -74,6 +76,8 @@ type Quota struct {
 	limitBytes, floorBytes, maxBytes int
 	// sharedBytes is the part of the network's capacity that any node may use, whatever it has delivered before.
 	sharedBytes int
+	// deferredBytes are pending, but no load. Under a low limit they would shut out all other transactions.
+	deferredBytes int
 	// resolvedBytes were released since finalizedAt. samples has the newest block first.
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
@@ -184,10 +188,11 @@ func (q *Quota) setBlocked(isBlocked bool) {
 }
 
 func (q *Quota) getCurrentLimit() int {
+	limitBytes := q.limitBytes
 	if q.isBehind() {
-		return min(q.limitBytes, q.getCongestedLimit())
+		limitBytes = min(limitBytes, q.getCongestedLimit())
 	}
-	return q.limitBytes
+	return min(limitBytes+q.deferredBytes, q.maxBytes)
 }
 
 func (q *Quota) getSizeBytes() int {
@@ -237,7 +242,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
 	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
-	q.sharedBytes = load.peakBlockBytes / sharedBlockDivisor
+	q.sharedBytes, q.deferredBytes = load.peakBlockBytes/sharedBlockDivisor, load.deferredBytes
 	q.floorBytes, q.maxBytes = q.computeFloor(load), q.computeMaximum()
 	switch {
 	case q.wasCongested || q.hasBacklog:

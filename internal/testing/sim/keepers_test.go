@@ -249,6 +249,29 @@ func TestLostArchiveMajorityStopsOnlyMembersWithoutANode(t *testing.T) {
 	)
 }
 
+// A late block lowers the ingress's limit to what blocks take, which is less than what waits for keepers.
+func TestTransactionsWithoutAKeeperDoNotFillALowLimit(t *testing.T) {
+	s := startScript(t, Config{Stakes: keeperStakes})
+	s.passAttestedHeight()
+	ingress := s.Hosts[9]
+	replaceIDs(missingIDs{}, s.Hosts[:3]...)
+	for member := range 2 {
+		for sizeBytes := 0; sizeBytes <= ingress.Replica().Context.Tuning().Admission.ReserveBytes; {
+			signed := s.signMemberTransfers(member, 8, true)
+			if sizeBytes += len(signed); !ingress.addTransaction(parseRequest(signed)) {
+				t.Fatalf("%v refuses a transaction of member %d after %d bytes", ingress, member, sizeBytes)
+			}
+		}
+	}
+	s.WaitForBlocks(3, s.Hosts...)
+	undo := s.DropLeaderMessages()
+	s.RunFor(2 * Slot)
+	if !ingress.addTransaction(s.signPayment(9, "a")) {
+		t.Errorf("%v refuses a transaction of a member with a keeper", ingress)
+	}
+	undo()
+}
+
 // In version 4 such notices of over a third of the stake make leaders order nothing.
 func TestNoticesOfMissingIDsStopNoPayment(t *testing.T) {
 	t.Parallel()
