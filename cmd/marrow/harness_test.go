@@ -33,7 +33,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(directory)
-	for _, name := range []string{"MARROW_NODE", "MARROW_GENESIS", "MARROW_TOKEN_FILE", "MARROW_CA", "MARROW_PASSPHRASE_FILE"} {
+	for _, name := range []string{"MARROW_NODE", "MARROW_GENESIS", "MARROW_TOKEN_FILE", "MARROW_CA", "MARROW_HOME", "MARROW_PASSPHRASE_FILE"} {
 		os.Unsetenv(name)
 	}
 	os.Setenv("XDG_STATE_HOME", directory)

@@ -33,6 +33,7 @@ func (c *cluster) runRunbookBlock(nodeIndex int, block string, replacements ...s
 	c.Helper()
 	installedPath := fmt.Sprint("installed-marrow-", nodeIndex)
 	block = strings.NewReplacer(append(replacements,
+		"--wait ready", "--wait active", // No test of a runbook block has a standby.
 		"/var/lib/marrow", c.network.Nodes[nodeIndex].Home, "/usr/local/bin/marrow", installedPath,
 		"owner.key", c.network.Members[nodeIndex].Key, "acme", c.network.Members[nodeIndex].Name)...).Replace(block)
 	preamble := fmt.Sprintf("%s\nexport PATH=%q:$PATH MARROW_NODE=%s", runbookPreamble, filepath.Dir(marrowPath), c.urls[nodeIndex])

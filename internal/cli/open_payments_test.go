@@ -274,6 +274,7 @@ func TestFileOfIDsEndsEachOpenPayment(t *testing.T) {
 	}{
 		{"first\nloan", app.ExitFailure, "is not a hold", 0},
 		{"first\nsecond ", app.ExitUnknownOutcome, "1 of 2 payments are settled", 10_00},
+		{"second ", app.ExitUnknownOutcome, "its spaces are part of the ID", 10_00},
 		{"first\nsecond\nrejected", app.ExitFailure, "rejected_by_payee AC04", 20_00},
 		{"\uFEFFfirst\r\n\r\nsecond\r\nfirst\r\n", app.ExitSuccess, "2 of 2 payments are settled", 20_00},
 		{"", app.ExitSuccess, "0 of 0", 20_00},

@@ -24,6 +24,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "marrow", Short: "A settlement ledger with receipts that prove finality", Version: process.ReadVersion()}
 	a := &app.App{Printer: app.Printer{Stdout: os.Stdout, Stderr: os.Stderr, IsTerminal: term.IsTerminal(int(os.Stdout.Fd()))}}
 	a.AddCommonFlags(root.PersistentFlags())
+	root.PersistentPreRun = func(*cobra.Command, []string) { a.ApplyHome(root.PersistentFlags()) }
 	addSection := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, command := range commands {

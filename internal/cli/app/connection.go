@@ -96,6 +96,9 @@ type cancellationError struct{ err, cause error }
 func (e cancellationError) Unwrap() error { return e.err }
 
 func (e cancellationError) Error() string {
+	if strings.HasPrefix(e.err.Error(), e.cause.Error()) {
+		return strings.Replace(e.err.Error(), ": "+context.Canceled.Error(), "", 1)
+	}
 	return strings.Replace(e.err.Error(), context.Canceled.Error(), e.cause.Error(), 1)
 }
 
@@ -176,6 +179,9 @@ func (a *App) loadClientConfig() (config client.Config, err error) {
 	}
 	if err == nil && a.authorityPath != "" {
 		config.RootCAs, err = home.ReadAuthorities(a.authorityPath)
+	}
+	if err == nil && a.nodeHomeDirectory != "" {
+		err = configureHomeNode(&config, a.nodeHomeDirectory)
 	}
 	return config, err
 }

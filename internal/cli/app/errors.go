@@ -88,7 +88,7 @@ func isTLSError(err error) bool {
 }
 
 var hintsByCode = map[client.Code]string{
-	client.CodeUnauthorized:    "Pass api.token from the node's home with --token-file FILE, or set MARROW_TOKEN_FILE.",
+	client.CodeUnauthorized:    "Pass api.token from the node's home with --token-file FILE, or set MARROW_TOKEN_FILE. On the node's machine, pass --home DIRECTORY.",
 	client.CodeUnknownMember:   "'marrow member list' shows the members.",
 	client.CodeUnknownAccount:  "'marrow member list' shows the members and their account counts; accounts are numbered from 0.",
 	client.CodeUnauthorizedKey: "Operations need the member's owner key, and 'member admit' the cooperative's key; 'marrow member keys MEMBER' shows the keys.",
@@ -109,7 +109,7 @@ func addHint(err error) error {
 	} else if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 		hint = "Pass the node's ca.crt with --ca FILE, and use a host name that its certificate lists."
 	} else if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext || errors.Is(err, client.ErrInvalidResponse) {
-		hint = "Check the scheme (http or https) and API port in --node, or use another node."
+		hint = "Check the scheme (http or https) and API port in --node, or use another node. On the node's machine, pass --home DIRECTORY."
 	}
 	if hint == "" {
 		return err

@@ -1,6 +1,7 @@
 package app
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -24,6 +25,24 @@ func ReadVerifiedGenesis(path string) (*types.Genesis, error) {
 	return genesis, genesis.VerifyPossession(bls.NewScheme())
 }
 
+// AddHashFlag adds --hash. Without the flag, *hash stays nil.
+func AddHashFlag(command *cobra.Command, hash **types.Hash) {
+	command.Flags().Func("hash", "fail unless the genesis has this `HASH`", func(text string) error {
+		*hash = new(types.Hash)
+		return (*hash).UnmarshalText([]byte(text))
+	})
+}
+
+// ReadAgreedGenesis is ReadVerifiedGenesis for a genesis that must have expectedHash, unless that is nil.
+func ReadAgreedGenesis(path string, expectedHash *types.Hash) (*types.Genesis, error) {
+	genesis, err := ReadVerifiedGenesis(path)
+	if err == nil && expectedHash != nil && genesis.Hash() != *expectedHash {
+		return nil, fmt.Errorf("%s has the hash %v, expected %v: do not use it, and ask the cooperative for the agreed file",
+			path, genesis.Hash(), *expectedHash)
+	}
+	return genesis, err
+}
+
 // WriteGenesis never replaces a file, because receipts cannot be verified without their genesis.
 func WriteGenesis(path string, genesis *types.Genesis) error {
 	existing, err := home.ReadGenesis(path)
@@ -37,15 +56,27 @@ func WriteGenesis(path string, genesis *types.Genesis) error {
 }
 
 // InstallGenesis writes genesis, which was read from sourcePath, into a home. For a
-// successor it also copies the files beside sourcePath.
+// successor it also copies the files beside sourcePath. The files get the owner of the home.
 func InstallGenesis(genesis *types.Genesis, sourcePath, homeDirectory string) error {
-	if err := WriteGenesis(filepath.Join(homeDirectory, home.GenesisFile), genesis); err != nil || genesis.Predecessor == nil {
+	homeInfo, err := os.Stat(homeDirectory)
+	if err != nil {
+		return err
+	}
+	genesisPath := filepath.Join(homeDirectory, home.GenesisFile)
+	_, missingErr := os.Lstat(genesisPath)
+	// An existing file may be in a read-only home.
+	if err = WriteGenesis(genesisPath, genesis); err == nil && missingErr != nil {
+		err = home.CopyOwner(genesisPath, homeInfo)
+	}
+	if err != nil || genesis.Predecessor == nil {
 		return err
 	}
 	copyFile := func(name string, expectedHash types.Hash) error {
-		return OutputFile{Path: filepath.Join(homeDirectory, name)}.Write(func(output io.Writer) error {
+		path := filepath.Join(homeDirectory, name)
+		err := OutputFile{Path: path}.Write(func(output io.Writer) error {
 			return copyVerifiedFile(output, filepath.Join(filepath.Dir(sourcePath), name), expectedHash)
 		})
+		return cmp.Or(err, home.CopyOwner(path, homeInfo))
 	}
 	if err := copyFile(types.GenesisBalancesFile, genesis.Predecessor.BalancesHash); err != nil {
 		return err
@@ -73,20 +104,6 @@ func copyVerifiedFile(output io.Writer, path string, expectedHash types.Hash) er
 func AddHomeFlag(command *cobra.Command, directory *string) {
 	command.Flags().StringVar(directory, "home", "", "`DIRECTORY` with the node's config.toml, genesis.json and keys")
 	RequireFlags(command, "home")
-}
-
-// LoadNodeKeys reads a home that may have no genesis yet, and checks its role.
-func LoadNodeKeys(directory string, isObserver bool) (*home.Home, error) {
-	h := &home.Home{Directory: directory}
-	switch err := h.LoadConfigAndKeys(); {
-	case err != nil:
-		return nil, ExplainMissingHome(err)
-	case isObserver && h.ValidatorKey != nil:
-		return nil, fmt.Errorf("%s is a validator's home: create an observer's with 'marrow init --observer'", directory)
-	case !isObserver && h.ValidatorKey == nil:
-		return nil, fmt.Errorf("%s is an observer's home: create a validator's with 'marrow init'", directory)
-	}
-	return h, nil
 }
 
 func ExplainMissingHome(err error) error {

@@ -92,18 +92,18 @@ func (a *App) fetchForkReport(ctx context.Context, c *Connection) {
 }
 
 // FindDisputedHeight returns the first height that the saved report disputes, or 0. Unless that includes
-// receiptHeight, it asks the configured nodes. Only --node requires an answer. Without one, an obsolete fork counts too.
+// receiptHeight, it asks the configured nodes. Only a flag requires an answer. Without one, an obsolete fork counts too.
 func (a *App) FindDisputedHeight(ctx context.Context, genesis *types.Genesis, receiptHeight uint64) (uint64, error) {
 	height, err := readUserDisputedHeight(genesis, forkReportPrefix)
-	isNodeRequired, isDisputed := len(a.NodeURLs) > 0, height != 0 && height <= receiptHeight
+	isNodeRequired, isDisputed := len(a.NodeURLs) > 0 || a.homeFlagValue != "", height != 0 && height <= receiptHeight
 	if err != nil || isDisputed {
 		return height, err
 	}
-	if isNodeRequired || os.Getenv(NodeVariable) != "" {
+	if a.hasConfiguredNode() {
 		if height, err = a.fetchDisputedHeight(ctx); err == nil || isNodeRequired {
 			return height, err
 		}
-		a.PrintNote("Verified offline, because no node of %s says whether it knows of a fork: %v", NodeVariable, err)
+		a.PrintNote("Verified offline, because no node of %s or %s says whether it knows of a fork: %v", NodeVariable, HomeVariable, err)
 	}
 	if height, err = readUserDisputedHeight(genesis, obsoleteForkReportPrefix); height != 0 && height <= receiptHeight {
 		a.PrintNote("The fork at height %d is old, so the network may have ignored it: pass --node to check.", height)
@@ -119,7 +119,8 @@ func (a *App) fetchDisputedHeight(ctx context.Context) (minHeight uint64, _ erro
 	for index, url := range urls {
 		node := &App{
 			Printer: Printer{Stdout: io.Discard, Stderr: io.Discard}, NodeURLs: []string{url}, GenesisPath: a.GenesisPath,
-			tokenPath: a.tokenPath, authorityPath: a.authorityPath, Timeout: cmp.Or(a.Timeout, forkCheckTimeout),
+			tokenPath: a.tokenPath, authorityPath: a.authorityPath, nodeHomeDirectory: a.nodeHomeDirectory,
+			Timeout: cmp.Or(a.Timeout, forkCheckTimeout),
 		}
 		group.Go(func() {
 			failures[index] = node.CallNodes(ctx, func(_ context.Context, c *Connection) error {

@@ -24,6 +24,7 @@ const (
 	GenesisVariable   = "MARROW_GENESIS"
 	TokenFileVariable = "MARROW_TOKEN_FILE"
 	authorityVariable = "MARROW_CA"
+	HomeVariable      = "MARROW_HOME"
 )
 
 const DefaultTimeout = time.Minute
@@ -39,6 +40,9 @@ type App struct {
 	tokenPath        string
 	authorityPath    string
 	allowsStaleReads bool
+	homeFlagValue    string
+	// nodeHomeDirectory, unless empty, is the home whose node replaces NodeURLs.
+	nodeHomeDirectory string
 	// HasNewID is set if the command has generated its ID, which no earlier run can have used.
 	HasNewID bool
 	// Timeout is 0 unless --timeout is given.
@@ -53,6 +57,7 @@ func (a *App) AddCommonFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&a.CheckpointPath, "checkpoint", "", "trust only the validator set in `FILE`, from 'marrow checkpoint', and its successors")
 	flags.StringVar(&a.tokenPath, "token-file", os.Getenv(TokenFileVariable), "`FILE` with the API's bearer token (or $"+TokenFileVariable+")")
 	flags.StringVar(&a.authorityPath, "ca", os.Getenv(authorityVariable), "PEM `FILE` with the API's certificate authorities (or $"+authorityVariable+")")
+	flags.StringVar(&a.homeFlagValue, "home", "", "`DIRECTORY` of a node on this machine, which supplies --node, --genesis, --token-file and --ca (or $"+HomeVariable+")")
 	flags.BoolVar(&a.allowsStaleReads, "stale", false, "accept balances and lists from a node that is behind the network")
 	flags.BoolVar(&a.IsJSON, "json", false, "write only JSON to standard output")
 	flags.Func("timeout", "`DURATION` without progress after which a client command exits with code 3 (default 1m)", a.parseTimeout)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -21,9 +20,9 @@ const prunedBlockAttempts = 8
 var ErrBlockNotFetched = errors.New("the home has pruned it, and no running node has supplied it")
 
 // ConnectAuditor lets auditor get the blocks and headers that a home has pruned from a running node, if
-// --node or its variable names one. It connects at the first fetch, and fetches headers under ctx.
+// a flag or a variable selects one. It connects at the first fetch, and fetches headers under ctx.
 func (a *App) ConnectAuditor(ctx context.Context, auditor *audit.Auditor) {
-	if len(a.NodeURLs) == 0 && os.Getenv(NodeVariable) == "" {
+	if !a.hasConfiguredNode() {
 		return
 	}
 	connect := sync.OnceValues(func() (*client.Client, error) {

@@ -3,6 +3,7 @@ package app
 import (
 	"errors"
 	"time"
+	_ "time/tzdata" // The container image and Windows have no time zone database.
 
 	"github.com/spf13/cobra"
 

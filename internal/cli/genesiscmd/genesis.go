@@ -3,7 +3,6 @@ package genesiscmd
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -24,15 +23,19 @@ func NewGenesisCommand(a *app.App) *cobra.Command {
 func newEntryCommand(a *app.App) *cobra.Command {
 	var firm ceremony.Firm
 	var validator ceremony.Validator
-	var keyPath, directory string
+	var keyPath string
+	var source app.NodeKeyFlags
 	command := a.NewCommand("entry NAME --key FILE", "Print a founding firm's signed entry: public keys and proofs of possession", func(_ context.Context, arguments []string) error {
-		if firm.Name = arguments[0]; directory != "" {
-			h, err := app.LoadNodeKeys(directory, false)
+		if source.IsSet() != (validator.Deposit != "") {
+			return app.NewUsageError("a validator needs --deposit, --address, and --home or --node-keys; a firm without one passes none of them")
+		}
+		if firm.Name = arguments[0]; source.IsSet() {
+			keys, err := source.ReadKeys(false)
 			if err != nil {
 				return err
 			}
-			validator.Key, validator.ProofOfPossession = h.ValidatorKey.PublicKey(), h.ValidatorKey.ProvePossession()
-			validator.TransportKey, firm.Validator = h.TransportKey.PublicKey(), &validator
+			validator.Key, validator.ProofOfPossession = keys.ValidatorKey, keys.ProofOfPossession
+			validator.TransportKey, firm.Validator = keys.TransportKey, &validator
 		}
 		key, err := submit.ReadSigningKey(keyPath)
 		if err != nil {
@@ -50,13 +53,13 @@ func newEntryCommand(a *app.App) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&keyPath, "key", "", "`FILE` or PKCS#11 URI with the firm's owner key")
 	flags.StringVar(&firm.Balance, "balance", "0", "opening balance of account 0: an `AMOUNT` in addition to the deposit")
-	flags.StringVar(&directory, "home", "", "home `DIRECTORY` of the firm's validator, if it runs one")
+	source.AddFlags(command)
 	flags.StringVar(&validator.Deposit, "deposit", "", "`AMOUNT` of the validator's deposit")
 	app.AddAddressFlag(command, &validator.Addresses)
 	keycmd.AddDecryptionPublicKeyFlag(command, &firm.DecryptionKey)
 	keycmd.AddMemberFlags(command, &firm.PaymentKeys, &firm.AccountCount)
 	app.RequireFlags(command, "key")
-	command.MarkFlagsRequiredTogether("home", "deposit", "address")
+	command.MarkFlagsRequiredTogether("deposit", "address")
 	return command
 }
 
@@ -68,22 +71,13 @@ type genesisExpectation struct {
 
 func (e *genesisExpectation) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&e.entryPath, "entry", "", "fail unless the genesis has exactly the firm's entry in `FILE`")
-	command.Flags().Func("hash", "fail unless the genesis has this `HASH`", func(text string) error {
-		e.hash = new(types.Hash)
-		return e.hash.UnmarshalText([]byte(text))
-	})
+	app.AddHashFlag(command, &e.hash)
 }
 
 func (e *genesisExpectation) readGenesis(path string) (*types.Genesis, error) {
-	genesis, err := app.ReadVerifiedGenesis(path)
-	if err != nil {
-		return nil, err
-	}
-	if e.hash != nil && genesis.Hash() != *e.hash {
-		return nil, fmt.Errorf("%s has the hash %v, expected %v: do not use it, and ask the cooperative for the agreed file", path, genesis.Hash(), *e.hash)
-	}
-	if e.entryPath == "" {
-		return genesis, nil
+	genesis, err := app.ReadAgreedGenesis(path, e.hash)
+	if err != nil || e.entryPath == "" {
+		return genesis, err
 	}
 	entry, err := home.ParseFile(e.entryPath, ceremony.ParseEntry)
 	if err != nil {
@@ -123,7 +117,7 @@ func newInstallGenesisCommand(a *app.App) *cobra.Command {
 			return err
 		}
 		return a.PrintResult(map[string]any{"hash": genesis.Hash()}, func() {
-			a.PrintLine("Installed genesis %v. Start the node with: marrow node --home %s", genesis.Hash(), h.Directory)
+			a.PrintLine("Installed genesis %v. Start the node's service, or run: marrow node --home %s", genesis.Hash(), h.Directory)
 		})
 	})
 	expectation.addFlags(command)

@@ -75,18 +75,18 @@ func newRegisterCommand(a *app.App, kind types.OperationKind, usage, summary str
 
 // addNodeKeyFlags adds the home whose keys the operation registers, and its addresses.
 func addNodeKeyFlags(o *submit.OperationCommand) {
-	var directory string
+	var source app.NodeKeyFlags
 	o.Complete = func(*types.Genesis, string) error {
-		h, err := app.LoadNodeKeys(directory, o.Operation.Kind == types.OperationRegisterObserver)
+		keys, err := source.ReadKeys(o.Operation.Kind == types.OperationRegisterObserver)
 		if err != nil {
 			return err
 		}
-		if o.Operation.TransportKey = h.TransportKey.PublicKey(); h.ValidatorKey != nil {
-			o.Operation.ValidatorKey, o.Operation.ProofOfPossession = h.ValidatorKey.PublicKey(), h.ValidatorKey.ProvePossession()
-		}
+		o.Operation.TransportKey = keys.TransportKey
+		o.Operation.ValidatorKey, o.Operation.ProofOfPossession = keys.ValidatorKey, keys.ProofOfPossession
 		return nil
 	}
-	app.AddHomeFlag(o.Command, &directory)
+	source.AddFlags(o.Command)
+	o.MarkFlagsOneRequired("home", "node-keys")
 	app.AddAddressFlag(o.Command, &o.Operation.Addresses)
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +21,21 @@ import (
 func NewKeysCommand(a *app.App) *cobra.Command {
 	return app.NewGroup("keys", "Create and inspect owner, payment, decryption and cooperative keys",
 		newGenerateKeyCommand(a), newEncryptKeyCommand(a), NewCombineKeysCommand(a),
-		a.NewCommand("show FILE", "Print the public key of a key file or a PKCS#11 URI", func(_ context.Context, arguments []string) error { return printPublicKey(a, arguments[0]) }))
+		newShowKeyCommand(a))
+}
+
+func newShowKeyCommand(a *app.App) *cobra.Command {
+	const summary = "Print the public key of a key file or a PKCS#11 URI, or for --node-keys those of a node's home"
+	return a.NewCommand("show PATH", summary, func(_ context.Context, arguments []string) error {
+		if info, err := os.Stat(arguments[0]); err != nil || !info.IsDir() {
+			return printPublicKey(a, arguments[0])
+		}
+		keys, err := app.ReadNodeKeys(arguments[0])
+		if err != nil {
+			return err
+		}
+		return a.PrintJSON(keys)
+	})
 }
 
 func newGenerateKeyCommand(a *app.App) *cobra.Command {

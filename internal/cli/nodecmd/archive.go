@@ -144,8 +144,12 @@ func newListArchiveNodesCommand(a *app.App) *cobra.Command {
 	return a.NewCommand("nodes", summary, func(ctx context.Context, _ []string) error {
 		return app.RunQuery(ctx, a, readList, func(list *apitypes.ArchiveNodeList) {
 			a.PrintTable(view.ListArchiveNodeRows(list.Nodes)...)
-			a.PrintLine("At least %d stores attest the blocks through height %d, so other nodes may delete those.",
-				list.RequiredStoreCount, list.AttestedHeight)
+			if list.AttestedHeight == 0 {
+				a.PrintLine("No block is attested by %d stores yet, so no node deletes any.", list.RequiredStoreCount)
+			} else {
+				a.PrintLine("At least %d stores attest the blocks through height %d, so other nodes may delete those.",
+					list.RequiredStoreCount, list.AttestedHeight)
+			}
 			if len(list.NextNodes) > 0 {
 				a.PrintLine("\nThis list takes effect once a majority of it has attested all pruned blocks:")
 				a.PrintTable(view.ListArchiveNodeRows(list.NextNodes)...)

@@ -27,6 +27,7 @@ import (
 type homeSpec struct {
 	home.Home
 	checkpoint                *verify.Checkpoint
+	genesisHash               *types.Hash
 	apiHosts                  []string
 	isObserver, shouldEncrypt bool
 }
@@ -36,9 +37,11 @@ func NewInitCommand(a *app.App) (command *cobra.Command) {
 	command = a.NewCommand("init --home DIRECTORY", "Create a node's home: its configuration and keys", func(context.Context, []string) (err error) {
 		// MARROW_GENESIS may name a network other than the one that is about to be founded.
 		if command.Flag("genesis").Changed {
-			if spec.Genesis, err = app.ReadVerifiedGenesis(a.GenesisPath); err != nil {
+			if spec.Genesis, err = app.ReadAgreedGenesis(a.GenesisPath, spec.genesisHash); err != nil {
 				return err
 			}
+		} else if spec.genesisHash != nil {
+			return app.NewUsageError("--hash needs --genesis FILE")
 		}
 		if a.CheckpointPath != "" {
 			if spec.Genesis == nil {
@@ -62,6 +65,7 @@ func NewInitCommand(a *app.App) (command *cobra.Command) {
 		return printHome(a, spec)
 	})
 	app.AddHomeFlag(command, &spec.Directory)
+	app.AddHashFlag(command, &spec.genesisHash)
 	flags := command.Flags()
 	flags.StringVar(&spec.Config.PeerListen, "peer-listen", spec.Config.PeerListen, "`ADDRESS` that accepts connections from other nodes")
 	flags.StringVar(&spec.Config.APIListen, "api-listen", spec.Config.APIListen, "`ADDRESS` of the HTTP API; any but loopback gets a TLS certificate")
@@ -160,6 +164,7 @@ func printHome(a *app.App, spec *homeSpec) error {
 	}
 	return a.PrintResult(result, func() {
 		a.PrintLine("Created %s. Back up its .key files.", spec.Directory)
+		a.PrintLine("Commands on this machine reach the node with --home %s, or with that path in %s.", spec.Directory, app.HomeVariable)
 		if len(spec.apiHosts) > 0 {
 			a.PrintLine("API clients need https, --token-file %s and --ca %s", spec.ResolvePath(home.TokenFile), spec.ResolvePath(home.AuthorityFile))
 		} else {
@@ -173,7 +178,7 @@ func printHome(a *app.App, spec *homeSpec) error {
 			role = "validator"
 		}
 		if spec.Genesis != nil {
-			a.PrintLine("Next: 'marrow %s register', then 'marrow node'.", role)
+			a.PrintLine("Next: 'marrow %s register'.", role)
 			return
 		}
 		if !spec.isObserver {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
@@ -29,7 +30,7 @@ type resolutionSummary struct {
 type resolutionException struct {
 	ID     string       `json:"id"`
 	Status types.Status `json:"status"`
-	// Reason is that of a rejected payment, or for an open one that of its rejected resolution.
+	// Reason is that of a rejected payment, or for an open one that of its rejected resolution. An unknown ID may have a hint.
 	Reason string `json:"reason,omitzero"`
 }
 
@@ -102,7 +103,9 @@ func (r *resolution) reportPayments(lookups []client.Lookup, refusals []string) 
 		case lookup.Status.IsOpen():
 			summary.OpenCount, exception.Reason = summary.OpenCount+1, refusals[index]
 		case !lookup.Status.IsFinal():
-			summary.UnknownCount++
+			if summary.UnknownCount++; strings.TrimSpace(lookup.ID) != lookup.ID {
+				exception.Reason = fmt.Sprintf("the line is %q, and its spaces are part of the ID", lookup.ID)
+			}
 		case r.hasOutcome(lookup.Receipt):
 			summary.EndedCount++
 			continue

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,6 +27,12 @@ func NewVersionCommand(a *app.App) *cobra.Command {
 	})
 }
 
+const (
+	// anyReadyState is the value of --wait for a host of a failover pair, which may return in either role.
+	anyReadyState    = "ready"
+	waitNoteInterval = 10 * time.Second
+)
+
 func NewStatusCommand(a *app.App) *cobra.Command {
 	var expectedState string
 	const summary = "Show a node's state, what it waits for, and why payments are slow"
@@ -38,17 +45,26 @@ func NewStatusCommand(a *app.App) *cobra.Command {
 			if expectedState == "" {
 				return c.Status, nil
 			}
-			return waitForState(ctx, c, client.State(expectedState))
+			return waitForState(ctx, a, c, client.State(expectedState))
 		}, func(status *client.Status) { printStatus(a, status) })
 	})
-	app.AddChoiceFlag(command, &expectedState, "wait", "wait until the node is ready and has this `STATE`", string(client.StateActive), string(client.StateStandby), string(client.StateObserver))
+	app.AddChoiceFlag(command, &expectedState, "wait", "wait until the node is ready, and has this `STATE`, of which 'ready' is any of the others",
+		anyReadyState, string(client.StateActive), string(client.StateStandby), string(client.StateObserver))
 	return command
 }
 
-func waitForState(ctx context.Context, c *app.Connection, expected client.State) (status *client.Status, err error) {
+func hasState(status *client.Status, expected client.State) bool {
+	return status.State == expected || (expected == anyReadyState && status.State != client.StateRecovering)
+}
+
+func waitForState(ctx context.Context, a *app.App, c *app.Connection, expected client.State) (status *client.Status, err error) {
+	notes := app.NewThrottle(waitNoteInterval)
 	err = devnet.WaitUntil(ctx, func() (err error) {
-		if status, err = devnet.CheckReady(ctx, c.Client); err == nil && status.State != expected {
-			return fmt.Errorf("state is %s, expected %s; waiting reason %q", status.State, expected, status.WaitingReason)
+		if status, err = devnet.CheckReady(ctx, c.Client); err == nil && !hasState(status, expected) {
+			err = fmt.Errorf("state is %s, expected %s; waiting reason %q", status.State, expected, status.WaitingReason)
+		}
+		if err != nil && ctx.Err() == nil {
+			notes.Do(func() { a.PrintNote("Still waiting: %v", err) })
 		}
 		return err
 	})

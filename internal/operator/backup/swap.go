@@ -149,7 +149,7 @@ func (s *directorySwap) finishStaging() error {
 			if err != nil || path == staging {
 				return err
 			}
-			return copyOwner(path, rootInfo)
+			return home.CopyOwner(path, rootInfo)
 		})
 		if err := errors.Join(err, syncDirectories(staging)); err != nil {
 			return err

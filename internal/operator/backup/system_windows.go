@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"io"
-	"io/fs"
 
 	"marlowe.example/marrow/internal/node/home"
 )
@@ -11,5 +10,3 @@ import (
 func lockHome(*home.Home) (io.Closer, error) {
 	return nil, errors.New("a restore needs Linux or macOS")
 }
-
-func copyOwner(string, fs.FileInfo) error { return nil }

@@ -97,6 +97,6 @@ func (s *supervisor) startGateways(ctx context.Context, executable string, nodeU
 	return fmt.Sprintf(`Or pay through the gateway of %[1]s. That of %[2]s is %[4]s.
 
   curl %[3]s/v1/payments -H "Authorization: Bearer $(cat %[5]s)" \
-    -d '{"id": "invoice-1", "to": "%[2]s", "amount": "12.50"}'`,
+    -d '{"id": "invoice-2", "to": "%[2]s", "amount": "12.50"}'`,
 		s.Members[0].Name, s.Members[1].Name, urls[0], urls[1], s.quotePath(GatewayTokenFile))
 }
