@@ -82,9 +82,10 @@ func TestGettingStartedAndPaymentsPages(t *testing.T) {
 	for _, page := range []string{"payments.md", "payment-files.md", "statements.md"} {
 		blocks = append(blocks, w.readShellBlocks(page, basePort)...)
 	}
+	blocks = append(blocks, "ln -s marrow/examples examples", w.readShellBlocks("iso20022.md", basePort)[0], "cat credit-transfers.results.xml")
 	w.requireSubstrings(w.runScript(blocks[firstClientBlock:]...),
 		`Valid receipt for ID "invoice-1"`, "2,2027-01-ann,member0/0,member1/4,1250.00,January,settled",
-		"Closing balance of member2/7: 100000980.50", "swap-2  settled", "open_accounts by member0", `Valid receipt for ID "wire-77"`)
+		"Closing balance of member2/7: 100000980.50", "swap-2  settled", "<TxSts>ACSC</TxSts>", "open_accounts by member0", `Valid receipt for ID "wire-77"`)
 }
 
 func TestLaunchPage(t *testing.T) {

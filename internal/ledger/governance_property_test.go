@@ -99,7 +99,7 @@ func (r *governanceRun) drawBlock(state *ledger.Ledger) (*types.Block, *ledger.E
 	return block, execution
 }
 
-// assertStakeInvariant checks the rule of docs/governance.md, independently of the ledger's arithmetic.
+// assertStakeInvariant checks the rule of docs/stake.md, independently of the ledger's arithmetic.
 func assertStakeInvariant(t failureReporter, registry *ledger.Registry) {
 	t.Helper()
 	approved, unapproved := map[string]uint64{}, map[string]uint64{}
