@@ -125,7 +125,7 @@ func (c *Cluster) recordBlock(block *types.Block, registry *ledger.Registry) {
 	h.turns = append(h.turns, schedule.Turn{Schedule: schedule.New(c.DrawSeed, registry), View: block.Header.View})
 	h.hashes, h.registry = append(h.hashes, block.Header.Hash()), registry
 	c.SetFormatVersion(registry.NextVersion())
-	c.liveness.recordFinality()
+	c.liveness.recordFinality(c.FindLeader(block.Header.View).isByzantine() && !block.Header.EndsEra)
 	c.recordOutcomes(block)
 	c.recordOpenPayments(block)
 	c.replayEntries(block)

@@ -34,6 +34,10 @@ type livenessMonitor struct {
 	// waitingSince is when a connected quorum lost its last possible permit. It is valid if isWaiting.
 	isWaiting    bool
 	waitingSince time.Duration
+	// firstWaitAt is like waitingSince, but a Byzantine leader's block does not end the wait. That leader may approve
+	// only its own blocks, and omit the registrations. It is valid if hasWaited.
+	hasWaited   bool
+	firstWaitAt time.Duration
 	// lastWaitAt is the last tick of a wait. A key that is a quorum alone stays in connectedAt across a change of host.
 	lastWaitAt time.Duration
 
@@ -45,7 +49,14 @@ type livenessMonitor struct {
 	viewStartedAt, excusedTime, targetExcusedTime time.Duration
 }
 
-func (m *livenessMonitor) recordFinality() { m.finalizedAt = m.clock }
+func (m *livenessMonitor) recordFinality(continuesWait bool) {
+	m.finalizedAt, m.hasWaited = m.clock, m.hasWaited && continuesWait
+}
+
+// isWaitingFor reports whether a required wait has lasted for duration, apart from Byzantine leaders' blocks.
+func (m *livenessMonitor) isWaitingFor(duration time.Duration) bool {
+	return m.isWaiting && m.clock-m.firstWaitAt >= duration
+}
 
 // findTargetStart returns the time since which targetTicks add up to target. It is negative until they do.
 func (m *livenessMonitor) findTargetStart(target time.Duration) time.Duration {

@@ -79,7 +79,11 @@ func (c *Cluster) measureRequiredWait() {
 		m.waitingSince = m.clock
 	}
 	if !m.isWaiting {
+		m.hasWaited = m.hasWaited && m.clock <= m.finalizedAt+Slot
 		return
+	}
+	if !m.hasWaited {
+		m.hasWaited, m.firstWaitAt = true, m.clock
 	}
 	m.lastWaitAt = m.clock
 	wait := m.clock - m.waitingSince

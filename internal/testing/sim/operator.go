@@ -56,7 +56,7 @@ func (h *Host) attemptConfirmation() {
 func (c *Cluster) confirmDisksAfterHalts(reactionTime time.Duration) {
 	m := &c.liveness
 	c.runEvery(Slot, func() {
-		if m.isWaiting && m.clock-m.waitingSince >= reactionTime {
+		if m.isWaitingFor(reactionTime) {
 			idle := c.listHosts(func(h *Host) bool {
 				return h.isHealthy() && h.canAttemptConfirmation() && !h.hasConfirmationAttemptsSince(m.clock)
 			})
@@ -67,7 +67,8 @@ func (c *Cluster) confirmDisksAfterHalts(reactionTime time.Duration) {
 	})
 	c.runEvery(tickInterval, func() {
 		for _, h := range c.Hosts {
-			if m.clock-m.finalizedAt >= confirmationDelay || h.hasConfirmationAttemptsSince(m.clock) {
+			hasHalted := m.clock-m.finalizedAt >= confirmationDelay || m.isWaitingFor(confirmationDelay)
+			if hasHalted || h.hasConfirmationAttemptsSince(m.clock) {
 				h.attemptConfirmation()
 			}
 			if h.IsRunning() && !h.canAttemptConfirmation() {

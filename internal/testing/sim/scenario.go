@@ -257,6 +257,5 @@ func (c *Cluster) checkForkOutcome(timeout time.Duration) {
 // waitsPermanently reports whether a required wait has outlasted all confirmations. The operators
 // confirm only what is true, which may not suffice beside restored disks and pairs.
 func (s *scenario) waitsPermanently() bool {
-	m := &s.liveness
-	return s.mode == ModeWithin && m.isWaiting && m.clock-m.waitingSince > confirmationDelay+2*Slot
+	return s.mode == ModeWithin && s.liveness.isWaitingFor(confirmationDelay+2*Slot+tickInterval)
 }
