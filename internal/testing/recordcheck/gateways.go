@@ -36,9 +36,11 @@ type gateway struct {
 	number    int
 	arguments []string
 	isCutOff  atomic.Bool
-	mutex     sync.Mutex
-	process   *os.Process
-	exited    chan struct{}
+	// hasAnswered is set once the current process has answered a request.
+	hasAnswered atomic.Bool
+	mutex       sync.Mutex
+	process     *os.Process
+	exited      chan struct{}
 	// isExitPlanned belongs to the current process.
 	isExitPlanned *atomic.Bool
 }
@@ -98,7 +100,11 @@ func (h *hub) startGateways(firstNumber int) {
 		}
 		for position, node := range rand.Perm(firstColdHost)[:nodesPerGateway] {
 			address := fmt.Sprintf("127.0.0.1:%d", *basePort+84+g.number*nodesPerGateway+position)
-			go serveProxy(address, getAPIAddress(node), &g.isCutOff, &g.isCutOff)
+			if *liePercent > 0 && position < *lyingNodeCount {
+				go serveLyingProxy(address, node, g)
+			} else {
+				go serveProxy(address, getAPIAddress(node), &g.isCutOff, &g.isCutOff)
+			}
 			g.arguments = append(g.arguments, "--node", "http://"+address)
 		}
 		g.startProcess()
@@ -111,6 +117,7 @@ func (g *gateway) startProcess() {
 	command, exited, isExitPlanned := exec.Command(getMarrowPath(), g.arguments...), make(chan struct{}), new(atomic.Bool)
 	logFile := must(os.OpenFile(g.getLogPath(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600))
 	command.Stderr, command.Stdout, command.Env = logFile, logFile, buildEnvironment()
+	g.hasAnswered.Store(false)
 	must(0, command.Start())
 	g.process, g.exited, g.isExitPlanned = command.Process, exited, isExitPlanned
 	go func() {
@@ -189,6 +196,7 @@ func (h *hub) sendGatewayRequest(path, body string) *exchange {
 	if response, err := httpClient.Do(request); err == nil {
 		if data, err := io.ReadAll(response.Body); err == nil {
 			e.Status, e.Answer = response.StatusCode, string(data)
+			g.hasAnswered.Store(true)
 		}
 		response.Body.Close()
 	}
@@ -197,8 +205,7 @@ func (h *hub) sendGatewayRequest(path, body string) *exchange {
 		e.code = problem.Code
 		addCount("gateway problem "+e.code, 1)
 	}
-	// No node of the cluster lies to a client.
-	if e.code == "internal" || (e.code != "" && strings.Contains(e.Answer, "invalid response")) {
+	if e.code == "internal" || (*liePercent == 0 && e.code != "" && strings.Contains(e.Answer, "invalid response")) {
 		reportViolation("gateway error", e, "%s", e.Answer)
 	}
 	recordExchange(e)
@@ -211,7 +218,7 @@ func (h *hub) sendUntilDecided(path, body string, check func(*exchange)) {
 	for range 2 {
 		senders.Go(func() {
 			for time.Sleep(pickRandom([]time.Duration{0, rand.N(4 * *slot)})); !isStopping.Load(); time.Sleep(100 * time.Millisecond) {
-				if e := h.sendGatewayRequest(path, body); e.Status != 0 && e.Status != 202 && e.Status != 429 && e.Status < 500 {
+				if e := h.sendGatewayRequest(path, body); e.Status != 0 && e.Status != 202 && e.Status != 429 && e.Status < 500 && !isRelayedLie(e) {
 					check(e)
 					return
 				}

@@ -67,7 +67,9 @@ func runHubs() {
 	for position, h := range hubs {
 		startLoops(&workers, *hubCount, func() { h.sendPayment(hubs[1-position]) })
 		startLoops(&workers, 1, h.injectGatewayFault)
+		startLoops(&workers, 1, func() { h.sendPaymentInitiation(hubs[1-position]) })
 		startLoops(&workers, 1, h.readAccounts)
+		startLoops(&workers, 1, h.readCamtStatement)
 		workers.Go(func() { h.followInbox("latest", true) })
 		workers.Go(func() { h.followInbox("", false) })
 	}
@@ -181,11 +183,14 @@ func formatCreditTransfer(id string, to types.Account, amount uint64, isInstant 
 		acceptedAt := time.Now().Add(-time.Duration(pickSkewed(14)) * *slot)
 		acceptance = "<AccptncDtTm>" + acceptedAt.UTC().Format("2006-01-02T15:04:05.000Z") + "</AccptncDtTm>"
 	}
-	customer := strings.NewReplacer("<", "&lt;", ">", "&gt;", "&", "&amp;").Replace(formatCustomer(amount))
 	return formatDocument("pacs.008.001.08", "FIToFICstmrCdtTrf", formatHeader(settlementHeader)+fmt.Sprintf(
-		`<CdtTrfTxInf><PmtId>%s</PmtId>%s<IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>%s<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Payer</Nm></Dbtr>`+
-			`<Cdtr><Nm>%s</Nm></Cdtr><CdtrAcct><Id><Othr><Id>%v</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>`,
-		references, instant, formatAmount(amount), acceptance, customer, to))
+		`<CdtTrfTxInf><PmtId>%s</PmtId>%s<IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>%s<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Payer</Nm></Dbtr>%s</CdtTrfTxInf>`,
+		references, instant, formatAmount(amount), acceptance, formatCreditor(to, amount)))
+}
+
+func formatCreditor(account types.Account, amount uint64) string {
+	customer := strings.NewReplacer("<", "&lt;", ">", "&gt;", "&", "&amp;").Replace(formatCustomer(amount))
+	return fmt.Sprintf("<Cdtr><Nm>%s</Nm></Cdtr><CdtrAcct><Id><Othr><Id>%v</Id></Othr></Id></CdtrAcct>", customer, account)
 }
 
 // sendPayment pays payee, and then perhaps cancels, recalls or looks up that payment.

@@ -71,7 +71,7 @@ func (h *hub) followInbox(cursor string, answersEvents bool) {
 		e := h.sendGatewayRequest("/v1/inbox"+query+"&cursor="+url.QueryEscape(cursor), "")
 		page := decodeAnswer[inboxPage](e)
 		if page == nil {
-			if lastError = e; e.Status >= 400 && e.Status < 500 && e.Status != 429 {
+			if lastError = e; e.Status >= 400 && e.Status < 500 && e.Status != 429 && !isRelayedLie(e) {
 				reportViolation("inbox refusal", e, "%s", e.Answer)
 			}
 			continue

@@ -46,6 +46,8 @@ var (
 	hubCount             = flag.Int("hub-writers", 12, "concurrent payers of each hub; 0 starts no gateway")
 	readerCount          = flag.Int("readers", 6, "concurrent readers")
 	bulkPercent          = flag.Int("bulk-percent", 1, "percentage of transactions with up to 1,024 transfers")
+	liePercent           = flag.Int("lie-percent", 0, "percentage of false responses from each gateway's first -lying-nodes nodes")
+	lyingNodeCount       = flag.Int("lying-nodes", 1, "number of a gateway's three nodes that lie with -lie-percent")
 	retention            = flag.Duration("retention", 30*time.Second, "retention of every node")
 	groupBlockCount      = flag.Int("group-blocks", 64, "blocks that are pruned at once; 1,024 with -previous-release")
 	persistentStoreCount = flag.Int("persistent-stores", 2, "nodes with a digest store in a directory")

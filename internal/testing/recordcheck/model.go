@@ -284,6 +284,12 @@ func hasAccount(account types.Account, height uint64) bool {
 	return uint64(account.Number) < accountCounts[account.Member].getValue(height)
 }
 
+func allowsAccount(limit *types.KeyLimit, account types.Account) bool {
+	return len(limit.Accounts) == 0 || slices.ContainsFunc(limit.Accounts, func(allowed types.AccountRange) bool {
+		return allowed.First <= account.Number && account.Number <= allowed.Last
+	})
+}
+
 // predictTransfers returns the outcome names that docs/ledger.md requires for the next transfers of t. An item of an
 // extended kind must be the only one.
 func predictTransfers(t *types.Transaction, next []types.Transfer, key types.PublicKey, height uint64, blockTime time.Time) (names []string) {
@@ -303,10 +309,11 @@ func predictTransfers(t *types.Transaction, next []types.Transfer, key types.Pub
 		case slices.ContainsFunc(listSecondaryIDs(&transfer), isUsed):
 			name = "duplicate_payment"
 		case !isPayment(&transfer):
-			name = predictAction(&transfer, height)
+			name = predictAction(&transfer, &limit, height)
 		case suspensions[t.Member].getValue(height) == 1:
 			name = "member_suspended"
-		case limit.MaxPerTransfer > 0 && transfer.Amount > limit.MaxPerTransfer,
+		case !allowsAccount(&limit, transfer.From),
+			limit.MaxPerTransfer > 0 && transfer.Amount > limit.MaxPerTransfer,
 			limit.MaxPerDay > 0 && spent+transfer.Amount > limit.MaxPerDay:
 			name = "key_limit_exceeded"
 		case !hasAccount(transfer.From, height) || !hasAccount(transfer.To, height):

@@ -147,9 +147,12 @@ func predictOpening(t *types.Transfer, height uint64, blockTime time.Time) strin
 }
 
 // predictAction returns the outcome name of a resolution or a message.
-func predictAction(t *types.Transfer, height uint64) string {
+func predictAction(t *types.Transfer, limit *types.KeyLimit, height uint64) string {
 	payment := openPayments[t.To.Member+" "+t.Memo]
 	switch {
+	case isMessage(t) && !allowsAccount(limit, t.From):
+		addCount("messages beyond a key's accounts", 1)
+		return "key_limit_exceeded"
 	case isMessage(t) && (!hasAccount(t.From, height) || !hasAccount(t.To, height)):
 		return "unknown_account"
 	case isMessage(t):
@@ -158,6 +161,9 @@ func predictAction(t *types.Transfer, height uint64) string {
 	case t.Kind == types.ItemCancel && (payment.Kind != types.ItemQueued || payment.From.Member != t.From.Member),
 		t.Kind != types.ItemCancel && (payment.Kind != types.ItemHold || payment.To.Member != t.From.Member):
 		return "not_authorized"
+	case t.Kind == types.ItemCancel && !allowsAccount(limit, payment.From), t.Kind != types.ItemCancel && !allowsAccount(limit, payment.To):
+		addCount("resolutions beyond a key's accounts", 1)
+		return "key_limit_exceeded"
 	}
 	return "settled"
 }
