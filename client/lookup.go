@@ -89,7 +89,8 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 // verifyLookup checks that lookup answers for id of member. proofs are verified, and keyed by height.
 func (c *Client) verifyLookup(lookup *Lookup, member, id string, proofs map[uint64]*types.FinalityProof) error {
 	latest, idReceipt := lookup.Receipt, cmp.Or(lookup.SecondaryReceipt, lookup.Receipt)
-	if idReceipt == nil && lookup.ID == id && !lookup.Status.HasReceipt() {
+	needsNoReceipt := lookup.Status == types.StatusUnknown || lookup.Status == types.StatusPending || lookup.Status == types.StatusExpired
+	if idReceipt == nil && lookup.ID == id && needsNoReceipt {
 		return nil
 	}
 	if latest == nil || lookup.ID != id || idReceipt.GetProvenID() != id || latest.Status != lookup.Status {

@@ -126,8 +126,10 @@ func readProblem(status int, body io.Reader) error {
 	}
 	problem := new(Problem)
 	isProblem := json.Unmarshal(data, problem) == nil && problem.Code != ""
-	problem.Status = status
+	problem.Status, problem.IsRemote = status, true
 	switch {
+	case isProblem && isOutcomeError(problem):
+		return fmt.Errorf("%w: the problem %s of a whole request, which only an outcome can have", ErrInvalidResponse, problem.Code)
 	case isProblem:
 		return problem
 	case problem.IsRetryable():

@@ -188,7 +188,7 @@ func (c *Client) followStatement(
 // followStream reads the events at path, and reconnects from the last handled one, or from the start after an opening.
 func (c *Client) followStream(ctx context.Context, path, cursor string, handlers eventHandlers) error {
 	handlers[EventProblem] = func(_ *attempt, data []byte) error {
-		problem := new(Problem)
+		problem := &Problem{IsRemote: true}
 		if err := json.Unmarshal(data, problem); err != nil {
 			return markInvalid(err)
 		}

@@ -11,6 +11,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
 )
 
 func TestErrorOfOneOutcomeNeedsAProof(t *testing.T) {
@@ -80,4 +81,13 @@ func TestRefusalOfAForwardedTransactionIsUnknown(t *testing.T) {
 		apitest.AssertEqual(t, "error is ErrOutcomeUnknown", errors.Is(err, client.ErrOutcomeUnknown), true)
 	}
 	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 2)
+}
+
+func TestLookupWithAnInventedStatusIsRefused(t *testing.T) {
+	network, node := startNetwork(t)
+	for _, status := range []types.Status{"", "SETTLED", "refused"} {
+		transport := routingTransport{"/v1/outcomes": editJSON(func(response *client.LookupResponse) { response.Lookups[0].Status = status })}
+		_, err := network.NewClient(client.Config{URLs: []string{node.URL}, Transport: transport}).GetOutcome(t.Context(), "member-0", "a")
+		checkInvalidResponse(t, "status "+string(status), err)
+	}
 }

@@ -200,7 +200,7 @@ func (g *Gateway) performMessageAction(ctx context.Context, a action, options an
 	problem := g.reportProblem(err)
 	reported := iso20022.Result{Status: types.StatusPending, Reason: problem.Error()}
 	switch code, isFinal := refusalCodes[problem.Code]; {
-	case problem.IsRetryable():
+	case problem.IsRetryable() || (isFinal && problem.IsRemote):
 		return newUnknownResult(err), reported
 	case problem.Code == client.CodeNotFound:
 		reported.Status = types.StatusUnknown

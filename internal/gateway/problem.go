@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
@@ -51,16 +52,21 @@ func convertError(err error) *client.Problem {
 		return newWrongStatus("%v", err)
 	case errors.Is(err, details.ErrKeyUnavailable):
 		return client.NewProblem(client.CodeNotReady, "the decryption key is unavailable")
-	case isProblem && !isTimeout && !isNodeAccessError(problem, err) && !errors.Is(err, client.ErrOutcomeUnknown):
+	case isProblem && !isTimeout && concernsHub(problem) && !errors.Is(err, client.ErrOutcomeUnknown):
 		return problem
 	}
 	return client.NewProblem(client.CodeNotReady, "no node has given a verified answer: %.500v", err)
 }
 
-// isNodeAccessError reports whether problem is a node's refusal of the gateway, which the client has wrapped in err.
-func isNodeAccessError(problem *client.Problem, err error) bool {
-	_, isOwn := err.(*client.Problem) //nolint:errorlint // Only the outermost error tells the two apart.
-	return !isOwn && (problem.Code == client.CodeUnauthorized || problem.Code == client.CodeForbiddenOrigin || problem.Code == client.CodeClientTooOld)
+// relayedCodes are the problems of a node that the hub's request or the ledger's state can cause.
+var relayedCodes = []client.Code{
+	client.CodeInvalidRequest, client.CodeNotFound, client.CodeUnknownMember, client.CodeUnknownAccount, client.CodePruned, client.CodeDisputed,
+}
+
+// concernsHub is false for a node's refusal of the gateway, and for its unproven claim of an outcome.
+func concernsHub(problem *client.Problem) bool {
+	isOwn := !problem.IsRemote && problem.Code != client.CodeClientTooOld // The client also derives that one from a status.
+	return isOwn || problem.IsRetryable() || slices.Contains(relayedCodes, problem.Code)
 }
 
 func newTooLarge(format string, arguments ...any) error {

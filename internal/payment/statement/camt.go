@@ -103,8 +103,8 @@ func (s *camtStatement) WriteClosing(output io.Writer, closing *client.Statement
 	period := s.period
 	// A range without an end stops inside the current day, which has no closing balance yet.
 	period.ClosingHeight, period.IsComplete = closing.ClosingHeight, closing.IsComplete && !period.To.IsZero()
-	if !period.IsComplete {
-		period.To = closing.BlockTime.Add(time.Millisecond)
+	if tipEnd := closing.BlockTime.Add(time.Millisecond); !period.IsComplete && (period.To.IsZero() || tipEnd.Before(period.To)) {
+		period.To = tipEnd
 	}
 	if period.From.After(period.To) {
 		period.From = period.To
