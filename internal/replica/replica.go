@@ -305,6 +305,7 @@ func (r *Replica) Start() {
 		r.Enforcer.Halt()
 	}
 	r.Syncer.Start()
+	r.Syncer.ContinueIncrements(r.Chain.TakeRestoredState())
 	r.Syncer.WriteRestartSnapshot(r.Chain.TakeStateBeforeTip())
 	r.Context.RunEvery(r.Context.Slot, r.handleTick)
 }

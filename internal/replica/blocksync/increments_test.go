@@ -120,3 +120,20 @@ func parseRestoredHeight(log []byte) uint64 {
 	}
 	return record.RestoredHeight
 }
+
+func TestIncrementsContinueAfterARestart(t *testing.T) {
+	t.Parallel()
+	source := getTestChain()
+	// At one of these heights, the last increment is that of the tip, which a start does not use.
+	for _, restartHeight := range []uint64{75, 76, 77} {
+		c, fs := newCluster(t, 1, source), vfs.NewMem()
+		for _, tipHeight := range []uint64{restartHeight, 94} {
+			node := c.startNode(fs, testDirectory)
+			node.IncrementItemCount = 3
+			node.ContinueIncrements(node.chain.(*chain.Chain).TakeRestoredState())
+			c.finalizeBlocks(node, source, tipHeight)
+			testnet.Must(0, node.store.Close())
+		}
+		requireRestoredHeight(t, c, fs, 91, 93)
+	}
+}

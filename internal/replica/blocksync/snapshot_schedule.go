@@ -16,9 +16,12 @@ const (
 	// The replay of one item per accountsPerItem accounts justifies a snapshot, from minSnapshotItemCount on.
 	accountsPerItem      = 4
 	minSnapshotItemCount = 16_000
-	// Above defaultIncrementItemCount, increments bound the replay of a restart instead. A snapshot then has to
+	// An increment is due after defaultIncrementItemCount items, in at least minIncrementBlocks blocks.
+	defaultIncrementItemCount, minIncrementBlocks = 80_000, 2
+	// Above largeSnapshotItemCount, increments bound the replay of a restart instead. A snapshot then has to
 	// save only an erased node's download, for which one item per accountsPerLargeStateItem accounts suffices.
-	defaultIncrementItemCount = 400_000
+	incrementsPerSnapshot     = 5
+	largeSnapshotItemCount    = incrementsPerSnapshot * defaultIncrementItemCount
 	accountsPerLargeStateItem = 8
 )
 
@@ -31,7 +34,7 @@ type snapshotSchedule struct {
 	// itemCounts has one sum per interval since the last multiple of the longest distance.
 	itemCounts       [maxSnapshotIntervals]uint64
 	isDue, isWriting bool
-	// base is the state of the last snapshot or increment that this process has started to write, or nil.
+	// base is the state of the last snapshot or increment that this process has restored or started to write, or nil.
 	// unsavedItemCount is the number of items since then.
 	base             *ledger.Snapshot
 	unsavedItemCount uint64
@@ -57,10 +60,10 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, acc
 	for _, count := range s.itemCounts[intervalCount&(intervalCount-1) : intervalCount] {
 		totalItemCount += count
 	}
-	// Increments begin with a process's first snapshot.
-	needsIncrements := s.startHeight > 0 || totalItemCount >= defaultIncrementItemCount
+	// Increments need a snapshot, and the item counts lack the blocks before the start.
+	needsIncrements := s.startHeight > 0 || totalItemCount >= largeSnapshotItemCount
 	isFirstOfProcess := needsIncrements && height <= s.startHeight+s.SnapshotIntervalBlocks
-	maxItemCount := max(defaultIncrementItemCount, accountCount/accountsPerLargeStateItem)
+	maxItemCount := max(largeSnapshotItemCount, accountCount/accountsPerLargeStateItem)
 	requiredItemCount := min(max(accountCount/accountsPerItem, minSnapshotItemCount), maxItemCount)
 	return totalItemCount >= requiredItemCount || isFirstOfProcess
 }
@@ -71,7 +74,8 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 		s.isDue = true
 	}
 	s.unsavedItemCount += uint64(event.Block.Header.OutcomeCount)
-	needsIncrement := s.base != nil && s.unsavedItemCount >= s.IncrementItemCount
+	needsIncrement := s.base != nil && s.unsavedItemCount >= s.IncrementItemCount &&
+		event.Block.Header.Height >= s.base.Height+minIncrementBlocks
 	switch {
 	case len(event.Proof.Ancestors) > 0:
 	case s.isDue && !s.isWriting:

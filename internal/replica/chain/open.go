@@ -33,6 +33,7 @@ func Open(ctx *loop.Context, blocks *blockstore.Store, state *ledger.Ledger, onC
 		return nil, fmt.Errorf("replay ended at height %d, and the block store at height %d", tip.block.Header.Height, finality.Header.Height)
 	}
 	c.resetTo(tip, &finality)
+	ctx.LastBlockBytes = tip.block.CountBatchBytes()
 	return c, nil
 }
 
@@ -44,6 +45,9 @@ func (c *Chain) restoreTip() (*candidate, error) {
 	tip, err := c.restoreBase(slices.DeleteFunc(heights, func(height uint64) bool { return height == tipHeight }))
 	isLong := err == nil && tipHeight-tip.block.Header.Height > longReplayBlocks
 	if err == nil && !isLong {
+		if tip.block.Header.Height > 0 {
+			c.restoredState = c.ledger.Snapshot()
+		}
 		tip, err = c.replay(tip)
 	}
 	if hasTipSnapshot && (isLong || err != nil) {
@@ -210,6 +214,13 @@ func (c *Chain) replay(tip *candidate) (*candidate, error) {
 func (c *Chain) TakeStateBeforeTip() *ledger.Snapshot {
 	state := c.stateBeforeTip
 	c.stateBeforeTip = nil
+	return state
+}
+
+// TakeRestoredState returns, once, the state that Open has read from a snapshot and its increments, or nil.
+func (c *Chain) TakeRestoredState() *ledger.Snapshot {
+	state := c.restoredState
+	c.restoredState = nil
 	return state
 }
 

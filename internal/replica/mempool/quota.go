@@ -60,7 +60,8 @@ type networkLoad interface {
 // validators' limits then add up to half of a recent block. See journal/overload.md. Short of that, a node
 // may hold sharedBytes while the leader keeps up, so that a member can move its load to it.
 //
-// A delayLimit lowers the limit further while refusals and late blocks coincide.
+// A delayLimit lowers the limit further while refusals and late blocks coincide. A stallAllowance raises it
+// for the backlog of missed slots.
 //
 // Operations have a limit of their own, because each block takes only a few of them.
 //
@@ -88,22 +89,25 @@ type Quota struct {
 	wasFull, wasCongested bool
 	// blockedSince is since when transactions have waited for the forwarding window, or zero.
 	blockedSince time.Duration
-	// hasBacklog describes the last block.
-	hasBacklog bool
+	// hasFinalized is set by the first block of this process, and hasBacklog describes the last.
+	hasFinalized, hasBacklog bool
 	// overloadBlockCount is the number of blocks until the overload ends, or 0.
 	overloadBlockCount int
 	// admittedBytes were added since finalizedAt.
 	admittedBytes int
 	retries       retryAllowance
 	delay         delayLimit
+	stall         stallAllowance
 }
 
 func newQuota(ctx *loop.Context, network networkLoad) *Quota {
 	values := &ctx.Tuning().Admission
-	return &Quota{
+	q := &Quota{
 		ctx: ctx, tuning: values, network: network, finalizedAt: ctx.Elapsed(),
 		limitBytes: values.MaxPendingBytes, maxBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
 	}
+	q.stall.recordBlock(0, ctx.LastBlockBytes, false)
+	return q
 }
 
 // GetRemainingBytes returns how much the pool admits before it is full. A full pool admits
@@ -192,7 +196,8 @@ func (q *Quota) getCurrentLimit() int {
 	if q.isBehind() {
 		limitBytes = min(limitBytes, q.getCongestedLimit())
 	}
-	return min(limitBytes+q.deferredBytes, q.maxBytes)
+	isBlockOverdue := q.getTipAge() > q.tuning.MaxTipAge || !q.hasFinalized
+	return min(max(limitBytes, q.stall.getLimitBytes(isBlockOverdue))+q.deferredBytes, q.maxBytes)
 }
 
 func (q *Quota) getSizeBytes() int {
@@ -267,8 +272,10 @@ func (q *Quota) adjustLimit(load blockLoad) {
 		blockBytes: q.ctx.LastBlockBytes, peakBlockBytes: load.peakBlockBytes,
 		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
 	})
+	isOverloaded := q.wasFull || q.overloadBlockCount > 0 || q.delay.overloadBlockCount > 0
+	q.stall.recordBlock(int((load.slotInterval+load.finalityDelay)/q.ctx.Slot)-1, load.peakBlockBytes, isOverloaded)
 	q.admittedBytes, q.resolvedBytes, q.finalizedAt = 0, 0, q.ctx.Elapsed()
-	q.wasFull, q.wasCongested = false, false
+	q.wasFull, q.wasCongested, q.hasFinalized = false, false, true
 	q.updateLargestMember()
 }
 

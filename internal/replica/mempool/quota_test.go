@@ -164,3 +164,41 @@ func TestBusyNodeTakesAMovedMemberWhileTheLeaderKeepsUp(t *testing.T) {
 		t.Errorf("the limit is %d bytes beside a block of unordered batches, expected %d", limitBytes, 2*ownBytes)
 	}
 }
+
+func TestBacklogOfMissedSlotsIsAdmitted(t *testing.T) {
+	const offeredBytes, missedSlotCount = 200_000, 4
+	m := newLinkModel()
+	for range 5 {
+		m.runSlot(offeredBytes, offeredBytes)
+	}
+	m.cluster.RunFor(missedSlotCount * m.cluster.slot)
+	m.slotInterval = (missedSlotCount + 1) * m.cluster.slot
+	// A member with ten times the node's usual load arrives, and the first blocks are small.
+	for slot, capacityBytes := range []int{0, offeredBytes / 8, offeredBytes, 50 * offeredBytes} {
+		if admittedBytes, _ := m.runSlot(10*offeredBytes, capacityBytes); admittedBytes != 10*offeredBytes {
+			t.Fatalf("admitted %d of %d bytes in slot %d after the stall", admittedBytes, 10*offeredBytes, slot)
+		}
+	}
+}
+
+func TestRestartedNodeAdmitsTwiceItsLastBlock(t *testing.T) {
+	const blockBytes = 2_000_000
+	m := newLinkModel()
+	m.quota.ctx.LastBlockBytes = blockBytes
+	quota := newQuota(m.quota.ctx, new(fakeNetworkLoad))
+	if limitBytes := quota.getLimitBytes(); limitBytes != stallAllowanceBlocks*blockBytes {
+		t.Errorf("the limit is %d bytes, expected %d", limitBytes, stallAllowanceBlocks*blockBytes)
+	}
+}
+
+func TestOverloadCannotRenewTheStallAllowance(t *testing.T) {
+	const capacityBytes = 40_000
+	m := newLinkModel()
+	m.runSlot(capacityBytes, capacityBytes)
+	for slot := range 200 {
+		m.slotInterval = 2 * m.cluster.slot
+		if m.runSlot(10*capacityBytes, capacityBytes); slot > maxDrainBlocks+2 && m.quota.getLimitBytes() > minLimitBytes {
+			t.Fatalf("the limit is %d bytes after %d late blocks, expected at most %d", m.quota.getLimitBytes(), slot+1, minLimitBytes)
+		}
+	}
+}

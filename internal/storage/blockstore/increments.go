@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/recordlog"
@@ -119,11 +120,15 @@ func (s *Store) OpenIncrements(baseHeight uint64) (readers []*IncrementReader, _
 	return readers, err
 }
 
-// deleteIncrementsThrough removes the increments up to lastHeight.
-func (s *Store) deleteIncrementsThrough(lastHeight uint64) error {
+// DeleteIncrementsAbove removes the increments that end after height.
+func (s *Store) DeleteIncrementsAbove(height uint64) error {
+	return s.deleteIncrements(height+1, math.MaxUint64)
+}
+
+func (s *Store) deleteIncrements(firstHeight, lastHeight uint64) error {
 	heights, err := s.listFileNumbers(snapshotsDirectory, incrementExtension)
 	for _, height := range heights {
-		if height <= lastHeight {
+		if firstHeight <= height && height <= lastHeight {
 			err = errors.Join(err, s.removeIfExists(s.getIncrementPath(height)))
 		}
 	}

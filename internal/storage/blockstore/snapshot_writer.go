@@ -83,7 +83,7 @@ func (s *Store) deleteOldSnapshots() error {
 		}
 	}
 	if len(readable) > 0 {
-		err = errors.Join(err, s.deleteIncrementsThrough(slices.Max(readable)))
+		err = errors.Join(err, s.deleteIncrements(0, slices.Max(readable)))
 	}
 	return err
 }

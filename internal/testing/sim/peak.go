@@ -26,7 +26,7 @@ const (
 type PeakFault func(c *Cluster, site []*Host) (undo func())
 
 // PeakFaults are the faults of a site that holds 30% of the stake. With "bridge", the other two
-// sites reach only that one.
+// sites reach only that one. restartFault hits all sites.
 var PeakFaults = map[string]PeakFault{
 	"none":   editHosts(func(*Host) {}),
 	"cut":    func(c *Cluster, site []*Host) func() { return c.Isolate(site...) },
@@ -34,21 +34,25 @@ var PeakFaults = map[string]PeakFault{
 	"slow_disks": editHosts(func(h *Host) {
 		h.Limits.DiskOperationsPerSecond, h.Limits.DiskBytesPerSecond = 10, 1.25*(1<<20)
 	}),
-	"power": func(_ *Cluster, site []*Host) func() {
-		for _, h := range site {
-			stopped := h.Replica()
-			h.CutPower()
-			_ = stopped.Close() // It releases the files, and fails because a crashed process cannot write.
-		}
-		return func() {} // RunPeakLoad starts the stopped hosts.
-	},
+	"power":           func(_ *Cluster, site []*Host) func() { return stopHosts(site, (*Host).CutPower) },
+	restartFault:      func(c *Cluster, _ []*Host) func() { return stopHosts(c.Hosts, (*Host).Kill) },
 	"lossy":           editHosts(func(h *Host) { h.Limits.LossRatio = 0.1 }),
 	disseminatorFault: func(c *Cluster, _ []*Host) func() { return c.Isolate(c.findNearDisseminator()) },
 	"slow_links":      editHosts(func(h *Host) { h.Limits.LinkBitsPerSecond = 10e6 }),
 	byzantineFault:    editHosts(func(h *Host) { h.Behavior = RelayNothing }),
 }
 
-const byzantineFault, disseminatorFault = "no_relay", "disseminator"
+const byzantineFault, disseminatorFault, restartFault = "no_relay", "disseminator", "restart_all"
+
+// stopHosts needs no undo, because RunPeakLoad starts the stopped hosts.
+func stopHosts(hosts []*Host, stop func(*Host)) (undo func()) {
+	for _, h := range hosts {
+		stopped := h.Replica()
+		stop(h)
+		_ = stopped.Close() // It releases the files, and fails because a crashed process cannot write.
+	}
+	return func() {}
+}
 
 // findNearDisseminator returns the first disseminator at the site of the first host.
 func (c *Cluster) findNearDisseminator() *Host {
@@ -136,6 +140,7 @@ func RunPeakLoad(config PeakConfig) *PeakResult {
 	}
 	r.Schedule(-r.getFaultTime(), func() {
 		undo := PeakFaults[config.Fault](r.Cluster, r.listSite(faultySite))
+		r.resubmitLostTransactions()
 		r.Schedule(config.FaultDuration, func() {
 			undo()
 			r.startHosts(r.listHosts(func(h *Host) bool { return !h.IsRunning() }))

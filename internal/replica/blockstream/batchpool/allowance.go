@@ -19,6 +19,10 @@ type history struct {
 	hasOpenOrder bool
 }
 
+func (h *history) recordBlock(height uint64, sizeBytes int) {
+	h.blockBytes[height%uint64(len(h.blockBytes))] = sizeBytes
+}
+
 // GetMaxOrderedBytes bounds the batches of one block, the transactions that it skips included.
 func (p *Pool) GetMaxOrderedBytes() int { return int(p.turn.GetNextRules().MaxBlockBytes) / 4 * 5 }
 

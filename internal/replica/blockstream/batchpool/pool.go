@@ -110,6 +110,7 @@ func New(ctx *loop.Context, repairer *broadcast.Repairer, registry *ledger.Regis
 	}
 	p.notifier, p.receiver = loop.NewTrigger(ctx, p.notifySubscribers), broadcast.NewBatchReceiver(repairer, p, catchUp)
 	p.receiver.HandleRegistry(registry)
+	p.history.recordBlock(registry.Height, ctx.LastBlockBytes)
 	return p
 }
 
@@ -282,7 +283,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	p.tip, p.tipHashes = finalized.Result.Registry, collectHashes(finalized.Result)
 	p.receiver.HandleRegistry(p.tip)
 	senderBytes, isCounted := map[types.NodeID]int{}, map[types.Hash]bool{}
-	p.history.blockBytes[p.tip.Height%uint64(len(p.history.blockBytes))] = finalized.Block.CountBatchBytes()
+	p.history.recordBlock(p.tip.Height, finalized.Block.CountBatchBytes())
 	p.history.senderBytes[p.tip.Height%uint64(len(p.history.senderBytes))] = senderBytes
 	p.history.abandonedCount = 0
 	if finalized.Block.Header.View >= p.openView {
