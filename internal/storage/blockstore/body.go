@@ -3,6 +3,7 @@ package blockstore
 import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/packedbatch"
+	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 )
 
@@ -20,6 +21,12 @@ func (r *batchRef) Code(c *codec.Coder) {
 }
 
 func (r *batchRef) isPacked() bool { return r.directoryBytes > 0 }
+
+// locateDirectory returns the offset in the file of a packed batch's directory, which its payload follows.
+func (r *batchRef) locateDirectory() int64 {
+	const typeBytes = 1
+	return int64(r.location.Offset) + recordlog.FrameBytes + typeBytes
+}
 
 // PendingBody has the written batches of a block that is still arriving. The zero value is empty.
 type PendingBody struct {

@@ -28,16 +28,12 @@ func (p *checkpoint) isFinalized(key indexKey) bool {
 	return key.number > 0 && key.number <= p.tip.Header.Height
 }
 
-// readIndexed calls read with the index entry of key. If the entry or a record is
-// absent or damaged, it marks key as missing.
-func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntry) (T, error)) (value T, err error) {
+// findIndexEntry returns the entry of key from memory, or else from files. isFinalized is also valid with an error.
+func (s *Store) findIndexEntry(files *fileReader, key indexKey) (entry indexEntry, isFinalized bool, err error) {
 	s.mutex.Lock()
 	entry, isPending := s.pendingEntries[key]
 	isFinalized, isPruned := s.state.isFinalized(key), s.state.isHeaderPruned(key)
 	s.mutex.Unlock()
-
-	files := fileReader{layout: &s.layout}
-	defer files.closeFile()
 	if isPruned {
 		err = ErrHeaderPruned
 	} else if !isFinalized && key.kind == fileBlockIndex {
@@ -45,6 +41,15 @@ func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntr
 	} else if !isPending {
 		entry, err = files.readIndexEntry(key)
 	}
+	return entry, isFinalized, err
+}
+
+// readIndexed calls read with the index entry of key. If the entry or a record is
+// absent or damaged, it marks key as missing.
+func readIndexed[T any](s *Store, key indexKey, read func(*fileReader, indexEntry) (T, error)) (value T, err error) {
+	files := fileReader{layout: &s.layout}
+	defer files.closeFile()
+	entry, isFinalized, err := s.findIndexEntry(&files, key)
 	if err == nil {
 		if value, err = read(&files, entry); err == nil {
 			return value, nil

@@ -9,8 +9,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// windowGrowth is the factor by which consecutive reads in one batch grow.
-const windowGrowth = 8
+const (
+	// windowGrowth is the factor by which reads in one batch grow while fewer than maxWindowGap items are between them.
+	windowGrowth = 2
+	maxWindowGap = 8
+)
 
 // blockReader reads parts of blocks for one query. It caches one block's layout,
 // one group and some items, so ascending reads cost each of them once.
@@ -23,11 +26,10 @@ type blockReader struct {
 	recent *ledger.Finalized
 	// body is nil until the first read of the store.
 	body *blockstore.BodyCache
-	// keepsFileOpen is for a reader that waits for no client.
-	keepsFileOpen bool
-	// items are consecutive items of the current block. The next read in their batch loads windowItems.
-	items       []types.BlockItem
-	windowItems int
+	// keepsFilesOpen is for a reader that calls releaseBuffers, and closes the files before it waits for a client.
+	keepsFilesOpen bool
+	// items are consecutive items of the current block.
+	items []types.BlockItem
 	// wholeBatch, unless nil, is the current block's batch at wholeBatchIndex, from memory or an archive.
 	wholeBatch      []byte
 	wholeBatchIndex int
@@ -39,7 +41,7 @@ type blockReader struct {
 	laterPageIndex int
 }
 
-// releaseBuffers lets other readers reuse the buffers. The call is optional without keepsFileOpen.
+// releaseBuffers lets other readers reuse the buffers. The call is optional without keepsFilesOpen.
 func (r *blockReader) releaseBuffers() {
 	r.body.Release()
 	r.body = nil
@@ -147,18 +149,20 @@ func (r *blockReader) loadGroup(groupIndex int) error {
 }
 
 // loadItems makes items include the one at index. If they do not yet, it loads those up to endIndex or
-// the end of the batch. Each further read in one batch loads more, so that dense queries need few.
+// the end of the batch. A read that closely follows the previous one loads more, so dense queries need few.
 func (r *blockReader) loadItems(index, endIndex int) (err error) {
 	if len(r.items) > 0 && index >= r.items[0].Index && index-r.items[0].Index < len(r.items) {
 		return nil
 	}
 	batchIndex := r.layout.findBatch(index)
-	if len(r.items) == 0 || r.items[0].BatchIndex != batchIndex {
-		r.windowItems = 1
+	if count := len(r.items); count > 0 && r.items[0].BatchIndex == batchIndex {
+		// Each read of a whole batch parses it from its start.
+		if gap := uint(index - r.items[0].Index - count); gap < maxWindowGap || r.wholeBatch != nil {
+			endIndex = max(endIndex, index+windowGrowth*count)
+		}
 	}
 	batchStart := r.layout.getFirstItem(batchIndex)
-	endIndex = min(max(endIndex, index+r.windowItems), r.layout.getFirstItem(batchIndex+1))
-	r.windowItems = windowGrowth * (endIndex - index)
+	endIndex = min(endIndex, r.layout.getFirstItem(batchIndex+1))
 	filter := packedbatch.Filter{FirstIndex: index - batchStart, EndIndex: endIndex - batchStart}
 	if r.items, err = r.readItems(r.items, batchIndex, &filter); err == nil && len(r.items) != endIndex-index {
 		r.items = r.items[:0]
@@ -177,7 +181,7 @@ func (r *blockReader) readItems(
 	if r.recent == nil && !hasWholeBatch {
 		if r.body == nil {
 			r.body = blockstore.AcquireBodyCache()
-			r.body.KeepsFileOpen = r.keepsFileOpen
+			r.body.KeepsFilesOpen = r.keepsFilesOpen
 		}
 		items, err = r.index.source.ReadItems(buffer[:0], height, batchIndex, filter, r.body)
 	}

@@ -12,6 +12,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const (
+	maxPendingEntries      = 128
+	maxPendingDetailsBytes = 64 << 10
+)
+
 var errScanStopped = errors.New("the consumer stopped the scan")
 
 // entryQueries scans entries and computes balances, from the index, the own member's kept entries or the archive nodes.
@@ -32,7 +37,7 @@ func (s *Selection) matches(entry *types.Entry) bool {
 
 // ScanForward yields, in order, the entries of selection from the entry position from through lastHeight, or
 // through the finalized height if that is lower. It ends after an error, and never skips a missing block.
-// While the consumer runs, it holds at most one batch, and no lock.
+// While the consumer runs, it holds the entries of one batch and maxPendingEntries more, and no file or lock.
 func (x *entryQueries) ScanForward(selection Selection, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{Selection: selection, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
 }
@@ -63,7 +68,7 @@ type scanQuery struct {
 
 func (x *entryQueries) newLocalScan(query scanQuery) iter.Seq2[types.Entry, error] {
 	return func(yield func(types.Entry, error) bool) {
-		scanner := entryScanner{query, x.newEntryReader(query.Selection), yield}
+		scanner := entryScanner{scanQuery: query, reader: x.newEntryReader(query.Selection), yield: yield}
 		defer scanner.reader.releaseBuffers()
 		heights := query.heights.Intersect(interval.New(1, x.includeHeight(query.heights.Last).Height))
 		var err error
@@ -75,7 +80,7 @@ func (x *entryQueries) newLocalScan(query scanQuery) iter.Seq2[types.Entry, erro
 		default:
 			err = x.visitPostings(x.getMembers().findSelectorKey(query.Accounts), heights, query.direction, scanner.visitPosting)
 		}
-		if err != nil && !errors.Is(err, errScanStopped) {
+		if !errors.Is(err, errScanStopped) && scanner.yieldPending() == nil && err != nil {
 			yield(types.Entry{}, err)
 		}
 	}
@@ -93,6 +98,23 @@ type entryScanner struct {
 	scanQuery
 	reader entryReader
 	yield  func(types.Entry, error) bool
+	// pending entries wait, so that the reads of several chunks share open files. Their limit
+	// follows yieldedCount, so a consumer that stops early has caused at most twice its reads.
+	pending                           []types.Entry
+	pendingDetailsBytes, yieldedCount int
+}
+
+// yieldPending closes the reader's files, and passes the pending entries to the consumer.
+func (s *entryScanner) yieldPending() error {
+	s.reader.body.CloseFiles()
+	for index := range s.pending {
+		if !s.yield(s.pending[index], nil) {
+			return errScanStopped
+		}
+	}
+	clear(s.pending)
+	s.pending, s.pendingDetailsBytes, s.yieldedCount = s.pending[:0], 0, s.yieldedCount+len(s.pending)
+	return nil
 }
 
 func (s *entryScanner) visitBlock(height uint64) error {
@@ -126,13 +148,18 @@ func (s *entryScanner) visitChunk(position uint64) error {
 	if s.direction == table.Backward {
 		slices.Reverse(entries)
 	}
-	for _, entry := range entries {
-		isBeforeBound := Position{entry.Height, entry.Index}.Compare(s.bound) < 0
-		if isBeforeBound == (s.direction == table.Backward) && !s.yield(entry, nil) {
-			return errScanStopped
+	for index := range entries {
+		entry := &entries[index]
+		if isBeforeBound := (Position{entry.Height, entry.Index}).Compare(s.bound) < 0; isBeforeBound == (s.direction == table.Backward) {
+			s.pending, s.pendingDetailsBytes = append(s.pending, *entry), s.pendingDetailsBytes+len(entry.Details)
 		}
 	}
-	return err
+	// Whole batches and later outcomes can come from an archive, whose reads are slow.
+	isLocalRead := s.reader.wholeBatch == nil && s.reader.laterPage == nil
+	if err != nil || (isLocalRead && len(s.pending) <= min(s.yieldedCount, maxPendingEntries) && s.pendingDetailsBytes <= maxPendingDetailsBytes) {
+		return err
+	}
+	return s.yieldPending()
 }
 
 // entryReader reads the entries of a Selection.
@@ -146,7 +173,7 @@ type entryReader struct {
 
 // newEntryReader requires a call of releaseBuffers.
 func (x *entryQueries) newEntryReader(selection Selection) entryReader {
-	return entryReader{blockReader: blockReader{index: x.blockQueries}, queries: x, Selection: selection}
+	return entryReader{blockReader: blockReader{index: x.blockQueries, keepsFilesOpen: true}, queries: x, Selection: selection}
 }
 
 // readChunk returns the selected entries of a chunk of the current block, which is at

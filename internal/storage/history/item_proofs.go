@@ -64,11 +64,12 @@ func (q *itemProofQuery) buildProof(ctx context.Context, x *outcomeQueries) (pro
 			}
 			proof = append(proof, itemproof.Block{Header: reader.layout.header, HistoryPath: path})
 		}
-		outcome, block := Outcome{Position: position}, &proof[len(proof)-1]
-		if _, err := reader.proveItem(&outcome); err != nil {
+		leaf, path, err := reader.proveLeaf(int(position.Index))
+		if err != nil {
 			return nil, err
 		}
-		block.Items = append(block.Items, itemproof.Item{Index: position.Index, Leaf: outcome.Leaf, Path: outcome.Path})
+		block := &proof[len(proof)-1]
+		block.Items = append(block.Items, itemproof.Item{Index: position.Index, Leaf: leaf, Path: path})
 	}
 	return proof, nil
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/base/codec"
-	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -31,9 +30,30 @@ func TestGroupsOfEarlierReleasesGiveTheSamePaths(t *testing.T) {
 			}
 			reader.group = itemGroup{}
 			requireNoError(t, codec.Decode(codec.Encode(&former), &reader.group))
-			outcome := Outcome{Position: Position{Index: uint32(index)}}
-			if testnet.Must(reader.proveItem(&outcome)); !slices.Equal(outcome.Path, tree.Path(index)) {
-				t.Fatalf("item %d of %d has the path %x, expected %x", index, tree.Len(), outcome.Path, tree.Path(index))
+			_, path, err := reader.proveLeaf(index)
+			if requireNoError(t, err); !slices.Equal(path, tree.Path(index)) {
+				t.Fatalf("item %d of %d has the path %x, expected %x", index, tree.Len(), path, tree.Path(index))
+			}
+		}
+	}
+}
+
+func TestAWrongSubtreeRootYieldsNoProof(t *testing.T) {
+	t.Parallel()
+	source := &fakeStore{chain: generateSizedChain(t, 1, 1, []int{4 * subtreeLeaves})}
+	x := openIndex(t, vfs.NewMem(), source, Options{})
+	source.publishThrough(x, 1)
+	for wrongIndex := range 4 {
+		reader := newOutcomeReader(x.blockQueries)
+		defer reader.releaseBuffers()
+		requireNoError(t, reader.seekTree(1))
+		reader.recent = nil
+		requireNoError(t, reader.loadGroup(0))
+		reader.group.subtreeRoots = slices.Clone(reader.group.subtreeRoots)
+		reader.group.subtreeRoots[wrongIndex][0] ^= 1
+		for index := 0; index < 4*subtreeLeaves; index += subtreeLeaves {
+			if _, _, err := reader.proveLeaf(index); err == nil {
+				t.Errorf("item %d has a proof although the root of subtree %d is wrong", index, wrongIndex)
 			}
 		}
 	}

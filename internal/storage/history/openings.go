@@ -11,16 +11,13 @@ import (
 // The opening of a payment is the notice of its item. It has the ID, the memo and the details, which the state and the
 // later outcome lack.
 
-// maxOpeningGap is the distance between two items beyond which it costs less to unpack each alone.
-const maxOpeningGap = 4
-
 func getFirstPosition(payment *types.OpenPayment) Position {
 	return Position{payment.FirstHeight, payment.FirstIndex}
 }
 
 // ReadOpenings returns the opening of each of payments.
 func (x *entryQueries) ReadOpenings(payments []*types.OpenPayment) ([]types.Entry, error) {
-	openings, reader := make([]types.Entry, len(payments)), blockReader{index: x.blockQueries, keepsFileOpen: true}
+	openings, reader := make([]types.Entry, len(payments)), blockReader{index: x.blockQueries, keepsFilesOpen: true}
 	defer reader.releaseBuffers()
 	prunedHeight := x.source.PrunedHeight()
 	for _, index := range sortIndexes(len(payments), func(index int) Position { return getFirstPosition(payments[index]) }) {
@@ -41,9 +38,6 @@ func (x *entryQueries) ReadOpenings(payments []*types.OpenPayment) ([]types.Entr
 
 // readOpening fetches a block that only the archive nodes have as a whole, because a leaf proves no details.
 func (r *blockReader) readOpening(payment *types.OpenPayment) (types.Entry, error) {
-	if len(r.items) > 0 && r.recent == nil && int(payment.FirstIndex) > r.items[len(r.items)-1].Index+maxOpeningGap {
-		r.windowItems = 1
-	}
 	item, err := r.readItemWithoutOutcome(getFirstPosition(payment))
 	if err != nil {
 		return types.Entry{}, err

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -21,6 +22,7 @@ const (
 	// maxPathHeaderReads bounds the work of one path while the file is incomplete.
 	maxPathHeaderReads   = 1 << 12
 	maxUpdateHeaderReads = 1 << 14
+	maxCachedLeaves      = 1 << 9
 )
 
 var errTreeIncomplete = fmt.Errorf("history tree is not rebuilt yet: %w", blockstore.ErrNotFound)
@@ -53,10 +55,14 @@ type historyTree struct {
 	// frontierHashes maps a nodeID to its types.Hash from the ledger's state or StoreFrontier, for
 	// the subtrees that could not be computed, as after a snapshot sync.
 	frontierHashes sync.Map
+	// recentLeaves is keyed by height. It lets the consecutive requests of a statement share their header reads.
+	recentLeaves *lru.Cache[uint64, types.Hash]
 }
 
 func newHistoryTree(config Config) *historyTree {
-	return &historyTree{blocks: config.Blocks, file: nodeFile{fs: config.FS, path: config.TreePath, genesisHash: config.Genesis.Hash()}}
+	recentLeaves, _ := lru.New[uint64, types.Hash](maxCachedLeaves) // Only a size below 1 fails.
+	file := nodeFile{fs: config.FS, path: config.TreePath, genesisHash: config.Genesis.Hash()}
+	return &historyTree{blocks: config.Blocks, file: file, recentLeaves: recentLeaves}
 }
 
 // treeReader is one operation on the tree.
@@ -123,6 +129,9 @@ func (r *treeReader) computeNode(id nodeID) (types.Hash, error) {
 }
 
 func (r *treeReader) readLeaf(height uint64) (types.Hash, error) {
+	if hash, exists := r.recentLeaves.Get(height); exists {
+		return hash, nil
+	}
 	if r.remainingHeaderReads--; r.remainingHeaderReads < 0 {
 		return types.Hash{}, errTreeIncomplete
 	}
@@ -130,7 +139,9 @@ func (r *treeReader) readLeaf(height uint64) (types.Hash, error) {
 	if err != nil {
 		return types.Hash{}, err
 	}
-	return types.HashHistoryLeaf(header.Hash()), nil
+	hash := types.HashHistoryLeaf(header.Hash())
+	r.recentLeaves.Add(height, hash)
+	return hash, nil
 }
 
 // ReadHashes implements tlog.HashReader.

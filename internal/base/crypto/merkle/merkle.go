@@ -97,7 +97,7 @@ func (t *Tree) Len() int {
 func (t *Tree) Leaf(index int) [32]byte { return t.levels[0].getNodes(index)[0] }
 
 // Root returns the root. The first call after Append computes O(log n) hashes.
-func (t *Tree) Root() [32]byte { return t.Node(computeDepth(t.Len()), 0) }
+func (t *Tree) Root() [32]byte { return t.Node(ComputeDepth(t.Len()), 0) }
 
 // Node returns the root of the subtree of the given height whose first leaf is index<<height.
 // It is zero if there is no such leaf. Above the root, each level pairs the root with zero.
@@ -118,7 +118,7 @@ func (t *Tree) Path(index int) [][32]byte {
 		panic(fmt.Sprintf("merkle: index %d is out of range for %d leaves", index, t.Len()))
 	}
 	t.computeEdge()
-	path := make([][32]byte, computeDepth(t.Len()))
+	path := make([][32]byte, ComputeDepth(t.Len()))
 	for height := range path {
 		path[height] = t.getNode(height, (index>>height)^1)
 	}
@@ -143,7 +143,7 @@ func (t *Tree) computeEdge() {
 	for height := 0; leafCount>>height > 1; height++ {
 		t.hashLevel(height)
 	}
-	t.edge = make([][32]byte, computeDepth(leafCount)+1)
+	t.edge = make([][32]byte, ComputeDepth(leafCount)+1)
 	for height := 1; height < len(t.edge); height++ {
 		if index := leafCount >> height; index<<height != leafCount {
 			t.edge[height] = hashPair(t.getNode(height-1, 2*index), t.getNode(height-1, 2*index+1))
@@ -151,22 +151,9 @@ func (t *Tree) computeEdge() {
 	}
 }
 
-// ComputePath is Build(leaves).Path(index) without a tree. It overwrites leaves.
-func ComputePath(leaves [][32]byte, index int) [][32]byte {
-	path := make([][32]byte, computeDepth(len(leaves)))
-	for height := range path {
-		if sibling := index>>height ^ 1; sibling < len(leaves) {
-			path[height] = leaves[sibling]
-		}
-		HashPairs(leaves, leaves)
-		leaves = leaves[:(len(leaves)+1)/2]
-	}
-	return path
-}
-
 // VerifyPath reports whether path proves that leaf is at index in a tree of leafCount leaves with this root.
 func VerifyPath(root, leaf [32]byte, index, leafCount int, path [][32]byte) bool {
-	if index < 0 || index >= leafCount || len(path) != computeDepth(leafCount) {
+	if index < 0 || index >= leafCount || len(path) != ComputeDepth(leafCount) {
 		return false
 	}
 	node, lastIndex := leaf, leafCount-1
@@ -207,4 +194,5 @@ func hashPair(left, right [32]byte) [32]byte {
 	return sha256.Sum256(pair[:])
 }
 
-func computeDepth(leafCount int) int { return bits.Len(uint(max(leafCount, 1) - 1)) }
+// ComputeDepth returns the length of a path in a tree of leafCount leaves.
+func ComputeDepth(leafCount int) int { return bits.Len(uint(max(leafCount, 1) - 1)) }

@@ -59,7 +59,7 @@ func TestAppendMatchesReferenceAcrossPagesOfSeveralLevels(t *testing.T) {
 		for chunk := range slices.Chunk(leaves, step) {
 			tree.Append(chunk...)
 			appended := leaves[:tree.Len()]
-			if expected := computeReferenceNode(appended, computeDepth(len(appended)), 0); tree.Root() != expected || Build(appended).Root() != expected {
+			if expected := computeReferenceNode(appended, ComputeDepth(len(appended)), 0); tree.Root() != expected || Build(appended).Root() != expected {
 				t.Fatalf("wrong root for %d leaves, step %d", len(appended), step)
 			}
 		}
@@ -114,5 +114,26 @@ func BenchmarkBuild8000(b *testing.B) {
 	leaves := generateLeaves(8000)
 	for b.Loop() {
 		Build(leaves)
+	}
+}
+
+func TestSubtreeMatchesReference(t *testing.T) {
+	var tree Subtree
+	for height := 6; height >= 0; height-- {
+		for leafCount := 1; leafCount <= 1<<height; leafCount++ {
+			leaves := generateLeaves(leafCount)
+			if tree.Build(leaves, height); tree.GetRoot() != computeReferenceNode(leaves, height, 0) {
+				t.Fatalf("wrong root for %d leaves at height %d", leafCount, height)
+			}
+			for index := range leaves {
+				var expected [][32]byte
+				for level := range height {
+					expected = append(expected, computeReferenceNode(leaves, level, index>>level^1))
+				}
+				if tree.GetLeaf(index) != leaves[index] || !slices.Equal(tree.AppendPath(nil, index), expected) {
+					t.Fatalf("wrong leaf or path at index %d of %d leaves at height %d", index, leafCount, height)
+				}
+			}
+		}
 	}
 }
