@@ -218,6 +218,8 @@ func (s *fakeStore) ReadItems(
 	return filter.SelectItems(items, batch), err
 }
 
+func (s *fakeStore) PrefetchBatches([]blockstore.BatchID) {}
+
 func (s *fakeStore) ReadBatchHashes(height uint64) ([]types.Hash, error) {
 	if height <= s.PrunedHeight() {
 		return nil, blockstore.ErrPruned

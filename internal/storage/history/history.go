@@ -52,6 +52,8 @@ type Source interface {
 	ReadItems(
 		items []types.BlockItem, height uint64, batchIndex int, filter *packedbatch.Filter, cache *blockstore.BodyCache,
 	) ([]types.BlockItem, error)
+	// PrefetchBatches starts the reads that ReadItems will need for batches.
+	PrefetchBatches(batches []blockstore.BatchID)
 	ReadBatchHashes(height uint64) ([]types.Hash, error)
 	ReadFinalityProof(height uint64) (*types.FinalityProof, error)
 

@@ -162,6 +162,25 @@ func (p segmentPartition) readValue(height, position uint64, value codec.Value) 
 	return codec.Decode(encoded, value)
 }
 
+// prefetchBlock starts the reads of the layout and the first groups of a segment's block at height, which are adjacent.
+func (r *run) prefetchBlock(height uint64) {
+	const maxPageCount = 256
+	if r.file == nil {
+		return
+	}
+	var pages table.Extent
+	for row := range r.file.Reader.NewTreeCursor(r.layouts).ScanKey(height, interval.New(layoutPosition, firstLaterPosition-1), table.Forward) {
+		value := table.UnpackExtent(row.Value)
+		if row.Position == layoutPosition {
+			pages.FirstPage = value.FirstPage
+		}
+		pages.PageCount = min(value.FirstPage+value.PageCount-pages.FirstPage, maxPageCount)
+	}
+	if pages.PageCount > 0 {
+		r.file.PrefetchPages(pages)
+	}
+}
+
 func (p segmentPartition) readPostings(key uint64, heights interval.Range, direction table.Direction) (postings []table.Row, _ interval.Range, _ error) {
 	cursor, previousHeight := p.reader.NewTreeCursor(p.postings), uint64(0)
 	for row := range cursor.ScanKey(key, listChunks(heights), direction) {

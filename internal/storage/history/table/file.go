@@ -184,5 +184,10 @@ func (f *File) PrefetchHashed(hashed *Hashed, key uint64, usesFilter bool) {
 		pages.FirstPage, _ = hashed.locateFilterWord(key)
 		pages.PageCount = 1
 	}
+	f.PrefetchPages(pages)
+}
+
+// PrefetchPages asks the kernel to load pages, and does not wait for them.
+func (f *File) PrefetchPages(pages Extent) {
 	_ = f.descriptor.Prefetch(int64(pages.FirstPage)*pageBytes, int64(pages.PageCount)*pageBytes) // It is only a hint.
 }
