@@ -49,7 +49,7 @@ func TestHungArchiveDelaysOnlyTheSubmissionThatNeedsIt(t *testing.T) {
 			s.items = []item{{transaction: &s.transactions[0], digest: digest}}
 			submissions = append(submissions, s)
 		}
-		go in.admitGroup(context.Background(), submissions)
+		go in.admitGroup(context.Background(), submissions, nil)
 		synctest.Wait()
 		for _, s := range submissions {
 			if isFinished, isArchived := len(s.admitted) > 0, s.items[0].digest == archivedID; isFinished == isArchived {

@@ -143,6 +143,9 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	screening, admitting := make(chan struct{}, workerCount), make(chan struct{}, workerCount)
+	remoteGroups := &groupMerger{interval: remoteGroupInterval, workers: &workers, admit: func(submissions group) {
+		in.queue.finishGroup(submissions, in.admitSubmissions(ctx, submissions))
+	}}
 	for {
 		select {
 		case <-in.queue.wakeup:
@@ -158,7 +161,7 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 			release := sync.OnceFunc(func() { <-admitting })
 			defer release()
 			defer time.AfterFunc(maxAdmissionWait, release).Stop()
-			in.admitGroup(ctx, submissions)
+			in.admitGroup(ctx, submissions, remoteGroups)
 		})
 		if !hasMore && (in.waitingCount.Load() >= minBusyWaiters || in.CountPending() >= minBusyTransfers) {
 			time.Sleep(in.selectBusyGroupInterval())
@@ -178,7 +181,7 @@ func (in *Ingress) selectBusyGroupInterval() time.Duration {
 }
 
 // admitGroup admits submissions together, unless one of them could then fail or delay the others.
-func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
+func (in *Ingress) admitGroup(ctx context.Context, submissions group, remoteGroups *groupMerger) {
 	var separate sync.WaitGroup
 	defer separate.Wait()
 	admitSeparately := func(part group) {
@@ -186,7 +189,7 @@ func (in *Ingress) admitGroup(ctx context.Context, submissions group) {
 	}
 	local, remote := submissions.splitByLocalIDs(in.config.History.PeekCoverage())
 	if len(remote) > 0 {
-		admitSeparately(remote)
+		remoteGroups.addGroup(remote)
 	}
 	local, archived := local.splitByArchivedIDs(in.config.History)
 	for _, s := range archived {

@@ -1,0 +1,61 @@
+package ingress
+
+import (
+	"sync"
+	"time"
+)
+
+// remoteGroupInterval separates the admissions that ask the archive or peers, unless they are full. One round of such
+// requests costs as much CPU time as 15 transfers, whatever its size. journal/bounded-history-runs.md has the profile.
+const remoteGroupInterval = busyGroupInterval
+
+// groupMerger passes groups to admit. It merges those that arrive within interval after the previous call.
+type groupMerger struct {
+	interval time.Duration
+	admit    func(group)
+	// workers runs the calls of admit, and the timer.
+	workers *sync.WaitGroup
+
+	mutex     sync.Mutex
+	waiting   group
+	itemCount int
+	hasTimer  bool
+}
+
+// addGroup does not wait for the admission. Its caller must be one of m.workers.
+func (m *groupMerger) addGroup(submissions group) {
+	itemCount := 0
+	for _, s := range submissions {
+		itemCount += s.getWeight()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// More IDs would need a second round trip.
+	if m.itemCount+itemCount > maxIDsPerPeerLookup {
+		m.admitWaiting()
+	}
+	m.waiting, m.itemCount = append(m.waiting, submissions...), m.itemCount+itemCount
+	if !m.hasTimer {
+		m.hasTimer = m.admitWaiting()
+		m.workers.Go(m.runTimer)
+	}
+}
+
+func (m *groupMerger) runTimer() {
+	for hasTimer := true; hasTimer; {
+		time.Sleep(m.interval)
+		m.mutex.Lock()
+		hasTimer = m.admitWaiting()
+		m.hasTimer = hasTimer
+		m.mutex.Unlock()
+	}
+}
+
+// admitWaiting reports whether any submission was waiting. It requires mutex.
+func (m *groupMerger) admitWaiting() bool {
+	submissions := m.waiting
+	if m.waiting, m.itemCount = nil, 0; len(submissions) > 0 {
+		m.workers.Go(func() { m.admit(submissions) })
+	}
+	return len(submissions) > 0
+}
