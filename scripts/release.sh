@@ -14,7 +14,7 @@ version=$(git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo 
 name="marrow-$version-$(go env GOOS)-$(go env GOARCH)"
 CGO_ENABLED="${CGO_ENABLED:-0}" GOFLAGS="-trimpath $(go env GOFLAGS)" \
 	go build -ldflags=-w -o "$staging_directory/$name/bin/" ./cmd/marrow ./cmd/marrow-pkcs11 ./cmd/marrow-lab
-for path in README.md CHANGELOG.md docs journal deploy examples scenarios; do
+for path in README.md CHANGELOG.md docs journal benchmarks deploy examples scenarios; do
 	if [ -e "$path" ]; then cp -R "$path" "$staging_directory/$name/"; fi
 done
 
