@@ -52,6 +52,8 @@ func (p propertyPayment) formatAmount() string { return fmt.Sprintf("%d.25", p.n
 // paymentProperty pays forms of one file, and checks the ledger and the results after each run.
 type paymentProperty struct {
 	*reportingFixture
+	// reader retries, because the server closes a connection whose request an overloaded host has delayed by 10 s.
+	reader        *client.Client
 	random        *rand.Rand
 	format, flags string
 	// exportCount gives each export its own MsgId and new references.
@@ -74,7 +76,10 @@ func pickElement[T any](random *rand.Rand, elements ...T) T {
 func newPaymentProperty(t *testing.T, seed uint64) *paymentProperty {
 	f, flags := newPayingFixture(t)
 	format := []string{formatTable, formatPain, formatPacs}[seed%3]
-	return &paymentProperty{reportingFixture: f, random: rand.New(rand.NewPCG(seed, 0)), format: format, flags: flags}
+	return &paymentProperty{
+		reportingFixture: f, reader: f.network.NewClient(client.Config{URLs: []string{f.node.URL}, MaxAttempts: 5}),
+		random: rand.New(rand.NewPCG(seed, 0)), format: format, flags: flags,
+	}
 }
 
 // generatePayments returns the rents of one month. Unless areStable is set, some rows have unstable IDs.
@@ -197,8 +202,7 @@ func (p *paymentProperty) encodeText(text []byte) []byte {
 // countPayments returns the number of transfers of each amount.
 func (p *paymentProperty) countPayments() map[string]int {
 	counts := map[string]int{}
-	for _, entry := range testnet.Must(p.node.Client.ListEntries(p.Context(),
-		client.EntryQuery{Member: "member-0"})).Entries {
+	for _, entry := range testnet.Must(p.reader.ListEntries(p.Context(), client.EntryQuery{Member: "member-0"})).Entries {
 		counts[entry.Amount]++
 	}
 	return counts
