@@ -145,8 +145,12 @@ func (y *stateSync) endDownload() {
 // runDownloadStep runs work on LaneSync, and then finish on the loop.
 func (y *stateSync) runDownloadStep(d *snapshotDownload, work func() error, finish func(error)) {
 	d.isBusy = true
+	startedAt := y.ctx.Elapsed()
 	y.ctx.RunChecked(loop.LaneSync, work, func(err error) {
-		d.isBusy = false
+		if d.isBusy = false; d.writer == nil {
+			// The sources wait for this verification. If it counted, a slow host would reject every offer.
+			d.slowAt += y.ctx.Elapsed() - startedAt
+		}
 		finish(err)
 		y.advanceDownload()
 	})

@@ -66,6 +66,11 @@ func (n *Node) Run(lane loop.Lane, work, done func()) {
 	}
 }
 
+// OccupyLane lets no further job start on lane for duration.
+func (n *Node) OccupyLane(lane loop.Lane, duration time.Duration) {
+	n.laneDeadlines[lane] = max(n.laneDeadlines[lane], n.Elapsed()+duration)
+}
+
 // Send implements loop.Env.
 func (n *Node) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	message := &Message{From: n.Peer, To: peer, Kind: kind, Payload: payload, Delay: n.network.Latency}
