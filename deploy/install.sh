@@ -58,6 +58,8 @@ install_new_node() {
 	create_private_directory "$home"
 	"$program_directory/marrow" init --home "$home" "$@"
 	chown -R marrow: "$home"
+	password_path=$(sed -n "s/^digest_store_password_file = '\(.*\)'$/\1/p" "$home/config.toml")
+	if [ -n "$password_path" ]; then chown marrow: "$password_path"; fi
 	if [ -e "$home/genesis.json" ]; then
 		systemctl enable --now marrow
 		echo "The service marrow is running, and connects once the node is registered."

@@ -148,6 +148,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 
 ### Operations
 
+- [Following the manual as a new operator](manual-walk-through.md)
 - [Backup and restore as commands](backup-and-restore.md)
 - [Members' keys in a PKCS#11 token](pkcs11.md)
 - [Saying why payments are slow](diagnosis.md)

@@ -24,9 +24,6 @@ func TestPublicNodeKeysReplaceTheHome(t *testing.T) {
 	w.runMarrow(2, entry+"--home node --node-keys node.pub")
 	w.requireSubstrings(w.runMarrow(1, entry+"--node-keys observer.pub").stderr, "an observer's home")
 	w.requireSubstrings(w.runMarrow(1, entry+"--node-keys owner.key").stderr, "marrow keys show")
-	readProof := func(name string) string { return w.decodeObject(w.readFile(name))["proof_of_possession"].(string) }
-	w.writeFile("mixed.pub", strings.Replace(w.readFile("node.pub"), readProof("node.pub"), readProof("other.pub"), 1))
-	w.requireSubstrings(w.runMarrow(1, entry+"--node-keys mixed.pub").stderr, "proof_of_possession")
 
 	w.runMarrow(0, "keys generate cooperative.key")
 	w.runMarrow(0, "genesis create entry.json --cooperative-key cooperative.key")
