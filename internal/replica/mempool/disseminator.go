@@ -18,9 +18,12 @@ import (
 )
 
 const (
-	// Near the seal, a round of up to maxUrgentBundles is split into batches of one
-	// bundle's size, since the votes wait for them.
+	// Near the seal, a round of up to maxUrgentBundles is split into small batches, since the votes wait for them.
 	maxUrgentBundles = 12
+	// Between sites, a batch may have 1/batchesPerBlock of the last block, and an urgent one half of that. Each costs
+	// every validator as much as about 20 transfers, and links that carry large blocks can queue large batches
+	// (journal/batch-sizes.md).
+	batchesPerBlock = 128
 	// minQueuedBundleBytes makes the limits of the queue bound the number of bundles too.
 	minQueuedBundleBytes = 512
 	// maxSenderLagBlocks is far below the lifetime of an attestation. Before Rules.HasKeepers, it
@@ -212,10 +215,9 @@ func (d *Disseminator) useReserve() bool {
 	})
 }
 
-// selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips. Each costs
-// every validator as much as about 20 transfers (journal/where-the-time-goes.md).
+// selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips.
 func (d *Disseminator) selectWideAreaBatchBytes() int {
-	const batchesPerBlock, maxGrowthFactor = 512, 3
+	const maxGrowthFactor = 3
 	minBytes := d.tuning.WideAreaBatchBytes
 	if remaining := d.getTimeUntilDeadline(); remaining > -2*d.tuning.ProcessingDelay && remaining < 2*d.getUrgentDuration() {
 		return minBytes
@@ -230,7 +232,8 @@ func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadc
 	isSmall := roundBytes <= d.tuning.BundleBytes && (isUrgent || d.ctx.LastBlockBytes < d.tuning.MinPeakBytes)
 	switch isWideArea := d.peers.Sites.IsWideArea(); {
 	case isSmall, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
-		return d.tuning.BundleBytes, broadcast.ShapeShallow
+		grownBytes := max(d.ctx.LastBlockBytes/(2*batchesPerBlock), d.tuning.BundleBytes)
+		return min(grownBytes, d.tuning.WideAreaBatchBytes), broadcast.ShapeShallow
 	case isWideArea:
 		return d.selectWideAreaBatchBytes(), broadcast.ShapeBulk
 	}

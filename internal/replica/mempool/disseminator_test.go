@@ -68,8 +68,8 @@ func TestWideAreaBatchesGrowWithTheLoadUntilTheSealIsNear(t *testing.T) {
 			t.Errorf("batches have %d bytes after a block of %d, expected %d", actual, blockBytes, expected)
 		}
 	}
-	checkBatchBytes(4<<20, minBytes)
-	checkBatchBytes(20<<20, 2*minBytes)
+	checkBatchBytes(1<<20, minBytes)
+	checkBatchBytes(5<<20, 2*minBytes)
 	checkBatchBytes(200<<20, 3*minBytes)
 	c.RunFor(n.disseminator.getTimeUntilDeadline())
 	checkBatchBytes(200<<20, minBytes)
