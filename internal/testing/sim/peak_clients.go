@@ -81,7 +81,7 @@ func (r *peakRun) submitWithRetries(submitted *request, tracked *sample, backoff
 		r.Schedule(clientWait, func() {
 			if !tracked.isSettled && r.getFaultTime()-tracked.submittedAt < clientTimeout {
 				if other := drawElement(r.random, r.clientHosts...); other.IsRunning() {
-					other.addTransaction(submitted)
+					other.submitRequest(submitted)
 				}
 			}
 		})
