@@ -73,6 +73,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A quorum that is connected through a third site](relays.md)
 - [Relay searches multiplied the work of a common restart](relay-searches-during-slow-dials.md)
 - [Batches on full links](full-links.md)
+- [The size of batches between sites](batch-sizes.md)
 - [Overload, floods and halts](overload.md)
 - [Overload: end the excess at its sender, and keep blocks on time](overload-delay.md)
 - [The backlog of a burst](overload-backlog.md)

@@ -20,10 +20,6 @@ import (
 const (
 	// Near the seal, a round of up to maxUrgentBundles is split into small batches, since the votes wait for them.
 	maxUrgentBundles = 12
-	// Between sites, a batch may have 1/batchesPerBlock of the last block, and an urgent one half of that. Each costs
-	// every validator as much as about 20 transfers, and links that carry large blocks can queue large batches
-	// (journal/batch-sizes.md).
-	batchesPerBlock = 128
 	// minQueuedBundleBytes makes the limits of the queue bound the number of bundles too.
 	minQueuedBundleBytes = 512
 	// maxSenderLagBlocks is far below the lifetime of an attestation. Before Rules.HasKeepers, it
@@ -215,6 +211,14 @@ func (d *Disseminator) useReserve() bool {
 	})
 }
 
+// getBatchGrowthBytes returns by how much the load enlarges the batches between sites. Each costs every validator as
+// much as about 20 transfers. Smaller blocks may be all that the links carry, whose queues overflow with
+// larger batches (journal/batch-sizes.md).
+func (d *Disseminator) getBatchGrowthBytes() int {
+	const minBlockBytes, divisor = 5 << 20, 96
+	return max(d.ctx.LastBlockBytes-minBlockBytes, 0) / divisor
+}
+
 // selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips.
 func (d *Disseminator) selectWideAreaBatchBytes() int {
 	const maxGrowthFactor = 3
@@ -222,7 +226,7 @@ func (d *Disseminator) selectWideAreaBatchBytes() int {
 	if remaining := d.getTimeUntilDeadline(); remaining > -2*d.tuning.ProcessingDelay && remaining < 2*d.getUrgentDuration() {
 		return minBytes
 	}
-	return min(max(d.ctx.LastBlockBytes/batchesPerBlock, minBytes), maxGrowthFactor*minBytes)
+	return min(minBytes+d.getBatchGrowthBytes(), maxGrowthFactor*minBytes)
 }
 
 // planBatches returns the size and the trees for the batches of a round of roundBytes.
@@ -232,8 +236,7 @@ func (d *Disseminator) planBatches(roundBytes int) (batchBytes int, shape broadc
 	isSmall := roundBytes <= d.tuning.BundleBytes && (isUrgent || d.ctx.LastBlockBytes < d.tuning.MinPeakBytes)
 	switch isWideArea := d.peers.Sites.IsWideArea(); {
 	case isSmall, isWideArea && isUrgent && roundBytes <= maxUrgentBundles*d.tuning.BundleBytes:
-		grownBytes := max(d.ctx.LastBlockBytes/(2*batchesPerBlock), d.tuning.BundleBytes)
-		return min(grownBytes, d.tuning.WideAreaBatchBytes), broadcast.ShapeShallow
+		return min(d.tuning.BundleBytes+d.getBatchGrowthBytes()/2, d.tuning.WideAreaBatchBytes), broadcast.ShapeShallow
 	case isWideArea:
 		return d.selectWideAreaBatchBytes(), broadcast.ShapeBulk
 	}

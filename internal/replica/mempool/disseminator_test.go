@@ -68,11 +68,17 @@ func TestWideAreaBatchesGrowWithTheLoadUntilTheSealIsNear(t *testing.T) {
 			t.Errorf("batches have %d bytes after a block of %d, expected %d", actual, blockBytes, expected)
 		}
 	}
-	checkBatchBytes(1<<20, minBytes)
-	checkBatchBytes(5<<20, 2*minBytes)
+	checkBatchBytes(4<<20, minBytes)
+	checkBatchBytes(8<<20, minBytes+32<<10)
 	checkBatchBytes(200<<20, 3*minBytes)
 	c.RunFor(n.disseminator.getTimeUntilDeadline())
 	checkBatchBytes(200<<20, minBytes)
+	for blockBytes, expected := range map[int]int{4 << 20: n.Context.Tuning().Batches.BundleBytes, 8 << 20: minBytes} {
+		n.Context.LastBlockBytes = blockBytes
+		if actual, _ := n.disseminator.planBatches(1); actual != expected {
+			t.Errorf("urgent batches have %d bytes after a block of %d, expected %d", actual, blockBytes, expected)
+		}
+	}
 }
 
 func TestFloodingSenderIsBoundedAndDisplacesNobody(t *testing.T) {
