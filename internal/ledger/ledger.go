@@ -62,7 +62,7 @@ type Finalized struct {
 	Proof  *types.FinalityProof
 }
 
-// Ledger holds the committed state. Begin, Commit, Snapshot, Restore and all
+// Ledger holds the committed state. Begin, Commit, Snapshot, SnapshotParent, Restore and all
 // methods of its Executions run on one goroutine at a time. The other methods are
 // safe on any goroutine.
 type Ledger struct {
@@ -88,6 +88,8 @@ type Ledger struct {
 	ids *idIndex
 	// headExecution is the Execution that produced head, or nil.
 	headExecution *Execution
+	// parentSnapshot is the result of SnapshotParent.
+	parentSnapshot *Snapshot
 	// spare is nil, or a flushed overlay whose buffers the next block can use.
 	spare *overlay
 }
@@ -162,6 +164,7 @@ func (l *Ledger) Commit(e *Execution) error {
 	}
 	l.flush()
 	l.parent.Store(l.head)
+	l.parentSnapshot = l.Snapshot()
 	l.publishState(e.state, l.balances, e.overlay)
 	l.headExecution = e
 	*e = Execution{ledger: l}

@@ -68,6 +68,10 @@ func (l *Ledger) Snapshot() *Snapshot {
 	return snapshot
 }
 
+// SnapshotParent returns the state before the last committed block, or nil if none has followed LoadGenesis or Restore.
+// That block commits to the state, so peers can verify it while no further block is final.
+func (l *Ledger) SnapshotParent() *Snapshot { return l.parentSnapshot }
+
 // EstimateBytes returns an approximate upper bound of what WriteTo writes.
 func (s *Snapshot) EstimateBytes() (sizeBytes int) {
 	pageBytes := stateproof.PageBytes
@@ -198,6 +202,7 @@ func (l *Ledger) RestoreWithIncrements(source io.Reader, expectedRoot types.Hash
 	restored.open = buildOpenIndex(balances, restored.registry)
 	l.ids, l.headExecution = buildIDIndex(restored.ids, restored.height, l.countRetainedBlocks(restored)), nil
 	l.parent.Store(nil)
+	l.parentSnapshot = nil
 	l.publishState(restored, balances, nil)
 	return nil
 }

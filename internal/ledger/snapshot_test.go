@@ -46,8 +46,11 @@ func readDuringLaterBlocks(t *testing.T, version types.ProtocolVersion) {
 		var supplyErr error
 		readers.Go(func() { concurrentBytes = encodeSnapshot(snapshot) })
 		readers.Go(func() { _, supplyErr = chain.Ledger.SumSupply() })
-		appendScatteredTransfers(chain, 3)
+		appendScatteredTransfers(chain, 1)
+		parent := chain.Ledger.SnapshotParent()
+		appendScatteredTransfers(chain, 2)
 		readers.Wait()
+		assertEqual(t, "equality with the child's parent", bytes.Equal(concurrentBytes, encodeSnapshot(parent)), true)
 		assertError(t, supplyErr, nil)
 		assertEqual(t, "equality of two encodings", bytes.Equal(concurrentBytes, encodeSnapshot(snapshot)), true)
 		assertError(t, restored.Restore(bytes.NewReader(concurrentBytes), chain.Blocks[snapshot.Height].Block.Header.ParentStateRoot), nil)

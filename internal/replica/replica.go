@@ -306,7 +306,6 @@ func (r *Replica) Start() {
 	}
 	r.Syncer.Start()
 	r.Syncer.ContinueIncrements(r.Chain.TakeRestoredState())
-	r.Syncer.WriteRestartSnapshot(r.Chain.TakeStateBeforeTip())
 	r.Context.RunEvery(r.Context.Slot, r.handleTick)
 }
 

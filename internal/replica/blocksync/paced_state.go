@@ -25,7 +25,12 @@ type pacedState struct {
 }
 
 func (s *Syncer) newPacedState(state io.WriterTo, stepBytes int) *pacedState {
-	return &pacedState{state: state, yield: s.yield, stepBytes: max(stepBytes, minStepBytes)}
+	yield := func() {
+		if !s.isSnapshotAwaited.Load() {
+			s.yield()
+		}
+	}
+	return &pacedState{state: state, yield: yield, stepBytes: max(stepBytes, minStepBytes)}
 }
 
 func (p *pacedState) WriteTo(output io.Writer) (int64, error) {

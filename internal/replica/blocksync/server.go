@@ -23,13 +23,13 @@ type server struct {
 
 func startServer(syncer *Syncer) {
 	s := &server{Syncer: syncer, partHashes: map[uint64][]types.Hash{}}
-	serveStored(s, wire.KindSyncRequest, s.readBlocks)
-	serveStored(s, wire.KindErasRequest, s.readEras)
-	serveStored(s, wire.KindStepsRequest, s.readSteps)
-	serveStored(s, wire.KindSnapshotRequest, s.readSnapshot)
+	resolver.Serve(s.resolver, newService(s, wire.KindSyncRequest, s.readBlocks))
+	resolver.Serve(s.resolver, newService(s, wire.KindErasRequest, s.readEras))
+	resolver.Serve(s.resolver, newService(s, wire.KindStepsRequest, s.readSteps))
+	resolver.Serve(s.resolver, s.newSnapshotService())
 }
 
-func serveStored[R any, P codec.Pointer[R], T codec.Value](s *server, kind wire.Kind, read func(*R) (T, error)) {
+func newService[R any, T codec.Value](s *server, kind wire.Kind, read func(*R) (T, error)) resolver.Service[R] {
 	handle := func(peer wire.Peer, request *R, respond func(codec.Value)) {
 		s.resolver.RespondFromLane(resolver.Background, loop.LaneServe, respond, func() codec.Value {
 			body, err := read(request)
@@ -42,11 +42,7 @@ func serveStored[R any, P codec.Pointer[R], T codec.Value](s *server, kind wire.
 			return nil
 		})
 	}
-	service := resolver.Service[R]{Kind: kind, Class: resolver.Background, MaxQueuedPerNode: s.tuning.MaxQueuedRequests, Handle: handle}
-	if kind == wire.KindSnapshotRequest {
-		service.MaxQueuedPerNode, service.BacklogWait = s.tuning.MaxQueuedPieces, s.tuning.MaxSyncServerWait
-	}
-	resolver.Serve[R, P](s.resolver, service)
+	return resolver.Service[R]{Kind: kind, Class: resolver.Background, MaxQueuedPerNode: s.tuning.MaxQueuedRequests, Handle: handle}
 }
 
 // selectStoredBodies returns the highest part of heights that has bodies, up to one step of backfill.

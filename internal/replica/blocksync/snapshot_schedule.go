@@ -20,8 +20,7 @@ const (
 	defaultIncrementItemCount, minIncrementBlocks = 80_000, 2
 	// Above largeSnapshotItemCount, increments bound the replay of a restart instead. A snapshot then has to
 	// save only an erased node's download, for which one item per accountsPerLargeStateItem accounts suffices.
-	incrementsPerSnapshot     = 5
-	largeSnapshotItemCount    = incrementsPerSnapshot * defaultIncrementItemCount
+	largeSnapshotItemCount    = 5 * defaultIncrementItemCount
 	accountsPerLargeStateItem = 8
 )
 
@@ -34,6 +33,11 @@ type snapshotSchedule struct {
 	// itemCounts has one sum per interval since the last multiple of the longest distance.
 	itemCounts       [maxSnapshotIntervals]uint64
 	isDue, isWriting bool
+	// delayed, unless nil, is the snapshot that waits for drawWriteDelay.
+	delayed *ledger.Snapshot
+	// onWritten, unless nil, answers the probe that waits for the current write. stallHeight is the tip of the last stall snapshot.
+	onWritten   func()
+	stallHeight uint64
 	// base is the state of the last snapshot or increment that this process has restored or started to write, or nil.
 	// unsavedItemCount is the number of items since then.
 	base             *ledger.Snapshot
@@ -82,7 +86,8 @@ func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {
 		s.isDue, s.isWriting = false, true
 		// A snapshot takes many slots. Until it is complete, a start needs increments that lead from the previous one.
 		s.captureState(needsIncrement || s.hasIncrement, func(snapshot *ledger.Snapshot) {
-			s.ctx.After(s.drawWriteDelay(), func() { s.writeSnapshot(snapshot, func() {}) })
+			s.delayed = snapshot
+			s.ctx.After(s.drawWriteDelay(), s.writeDelayedSnapshot)
 		})
 		s.hasIncrement = false
 	case needsIncrement && s.pendingIncrementCount == 0:
@@ -104,20 +109,35 @@ func (s *snapshotSchedule) captureState(writesIncrement bool, done func(*ledger.
 	})
 }
 
-// writeSnapshot requires isWriting. It clears that afterwards, and calls done.
-func (s *snapshotSchedule) writeSnapshot(snapshot *ledger.Snapshot, done func()) {
+func (s *snapshotSchedule) writeDelayedSnapshot() {
+	if snapshot := s.delayed; snapshot != nil {
+		s.delayed = nil
+		s.writeSnapshot(snapshot)
+	}
+}
+
+// writeSnapshot requires isWriting. It clears that afterwards.
+func (s *snapshotSchedule) writeSnapshot(snapshot *ledger.Snapshot) {
 	// A snapshot of any size is complete within the shortest interval.
 	const maxStepCount = defaultSnapshotIntervalBlocks * SnapshotStepsPerSlot / 3
 	paced := s.newPacedState(snapshot, snapshot.EstimateBytes()/maxStepCount)
 	write := func() error { return s.store.WriteSnapshot(snapshot.Height, snapshot.Root, paced) }
 	s.ctx.RunChecked(loop.LaneSnapshot, write, func(err error) {
-		s.isWriting = false
-		if done(); errors.Is(err, blockstore.ErrIndirectFinality) {
+		defer s.finishWrite()
+		if errors.Is(err, blockstore.ErrIndirectFinality) {
 			s.isDue = true
 		} else {
 			s.handleStoreError(err)
 		}
 	})
+}
+
+func (s *snapshotSchedule) finishWrite() {
+	done := s.onWritten
+	s.isWriting, s.onWritten = false, nil
+	if s.isSnapshotAwaited.Store(false); done != nil {
+		done()
+	}
 }
 
 // writeIncrement leaves a gap after an error. A start then executes the blocks from there on.
@@ -140,8 +160,15 @@ func (s *snapshotSchedule) writeIncrement(base, snapshot *ledger.Snapshot) {
 // drawWriteDelay keeps the validators of a crowded host from writing to its disk at the same time.
 func (s *snapshotSchedule) drawWriteDelay() time.Duration {
 	const intervalDivisor = 4
-	if !s.ctx.IsLagging() {
+	if !s.ctx.IsLagging() || s.onWritten != nil {
 		return 0
 	}
 	return time.Duration(s.ctx.Random().Int64N(int64(s.SnapshotIntervalBlocks) * int64(s.ctx.Slot) / intervalDivisor))
+}
+
+func countAccounts(registry *ledger.Registry) (accountCount uint64) {
+	for index := range registry.Members {
+		accountCount += uint64(registry.Members[index].AccountCount)
+	}
+	return accountCount
 }

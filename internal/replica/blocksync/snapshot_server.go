@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/resolver"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/types"
 )
@@ -16,6 +18,22 @@ import (
 const maxCachedChunks = 32
 
 type chunkKey struct{ snapshotHeight, index uint64 }
+
+// newSnapshotService gives the probes for a new download their own shard, because they can wait for a write.
+func (s *server) newSnapshotService() resolver.Service[snapshotRequest] {
+	service := newService(s, wire.KindSnapshotRequest, s.readSnapshot)
+	service.MaxQueuedPerNode, service.BacklogWait = s.tuning.MaxQueuedPieces, s.tuning.MaxSyncServerWait
+	service.IsBulk = func(request *snapshotRequest) bool { return request.isProbe && request.snapshotHeight == 0 }
+	handleStored := service.Handle
+	service.Handle = func(peer wire.Peer, request *snapshotRequest, respond func(codec.Value)) {
+		if service.IsBulk(request) {
+			s.snapshots.prepareOffer(func() { handleStored(peer, request, respond) })
+		} else {
+			handleStored(peer, request, respond)
+		}
+	}
+	return service
+}
 
 // readChunk caches its results, because a chunk has one checksum and many parts.
 func (s *server) readChunk(key chunkKey) ([]byte, error) {
@@ -47,9 +65,6 @@ func (s *server) readSnapshot(request *snapshotRequest) (codec.Value, error) {
 
 // readOffer offers the snapshot that the peer is fetching, or else the newest whose root is finalized.
 func (s *server) readOffer(request *snapshotRequest) (*snapshotOffer, error) {
-	if request.snapshotHeight == 0 && s.isWritingRestartSnapshot.Load() {
-		return nil, blockstore.ErrNotFound
-	}
 	var ancestorHash types.Hash
 	if ancestor, err := s.store.ReadHeader(request.tipHeight); err == nil {
 		ancestorHash = ancestor.Hash()

@@ -36,6 +36,7 @@ type Peers interface {
 	ListConnected() []wire.Peer
 	GetHeight(peer wire.Peer) uint64
 	FindDelivery(peer wire.Peer) *peers.Delivery
+	IsQuorumVoting() bool
 }
 
 // NewPeers returns the components of table that implement Peers.
@@ -44,12 +45,14 @@ func NewPeers(table *peers.Table) Peers {
 		*peers.Table
 		*peers.Claims
 		*peers.Deliveries
-	}{table, table.Claims, table.Deliveries}
+		*peers.Detector
+	}{table, table.Claims, table.Deliveries, table.Detector}
 }
 
 // Ledger is the state that snapshots hold.
 type Ledger interface {
 	Snapshot() *ledger.Snapshot
+	SnapshotParent() *ledger.Snapshot
 	Restore(reader io.Reader, expectedRoot types.Hash) error
 }
 
@@ -77,8 +80,8 @@ type Syncer struct {
 	SnapshotIntervalBlocks uint64
 	// IncrementItemCount is the number of items after which the node stores the changes of the state.
 	IncrementItemCount uint64
-	// isWritingRestartSnapshot withholds offers, so that no peer starts to fetch the older snapshot.
-	isWritingRestartSnapshot atomic.Bool
+	// isSnapshotAwaited suspends the pacing of writes, while a probe waits for a snapshot.
+	isSnapshotAwaited atomic.Bool
 
 	ctx      *loop.Context
 	chain    Chain

@@ -55,8 +55,8 @@ type Chain struct {
 	// importedHash is the last block that Import added. It may wait for a descendant.
 	importedHash types.Hash
 	subscribers  []func(*ledger.Finalized)
-	// These are the results of TakeStateBeforeTip and TakeRestoredState.
-	stateBeforeTip, restoredState *ledger.Snapshot
+	// restoredState is the result of TakeRestoredState.
+	restoredState *ledger.Snapshot
 
 	// generation invalidates the builders that a rebase or a halt displaces.
 	generation           uint64

@@ -191,12 +191,8 @@ var errMissingBlock = errors.New("a stored block is missing or damaged")
 // its own finality proof, since no other block can be the tip. With errMissingBlock it returns that block too.
 func (c *Chain) replay(tip *candidate) (*candidate, error) {
 	for last := c.store.Tip().Header.Height; tip.block.Header.Height < last; {
-		if height := tip.block.Header.Height; height > 0 && height+1 == last {
-			c.stateBeforeTip = c.ledger.Snapshot()
-		}
 		path, err := c.executeNextFinalized(tip)
 		if errors.Is(err, blockstore.ErrNotFound) || errors.Is(err, blockstore.ErrPruned) {
-			c.stateBeforeTip = nil
 			return tip, errMissingBlock
 		}
 		for _, tip = range path {
@@ -207,14 +203,6 @@ func (c *Chain) replay(tip *candidate) (*candidate, error) {
 		}
 	}
 	return tip, nil
-}
-
-// TakeStateBeforeTip returns, once, the state before the last block that Open has replayed, or nil.
-// That block commits to it, so peers can verify it while no further block is final.
-func (c *Chain) TakeStateBeforeTip() *ledger.Snapshot {
-	state := c.stateBeforeTip
-	c.stateBeforeTip = nil
-	return state
 }
 
 // TakeRestoredState returns, once, the state that Open has read from a snapshot and its increments, or nil.
