@@ -41,6 +41,10 @@ func (s *shard) isSuspended(member string, height uint64) bool {
 // checkProposalEffects requires that exactly the enacted proposals changed parameters and suspensions.
 func (c *checker) checkProposalEffects(s *shard) {
 	expected := map[string]string{}
+	// An upgrade to protocol version 5 adds this parameter, with its default.
+	if _, isListed := s.Closing.Parameters["mass_restart_percent"]; isListed {
+		expected["mass_restart_percent"] = "95"
+	}
 	maps.Copy(expected, s.Opening.Parameters)
 	for _, enacted := range s.enactments {
 		if enacted.Kind == types.ProposalSetParameter {

@@ -33,7 +33,8 @@ func (f *fixture) addParameterChange() {
 
 func TestProposalsAreReplayed(t *testing.T) {
 	for expectedText, changeHistory := range map[string]func(*fixture){
-		"":                   func(*fixture) {},
+		"":                   func(f *fixture) { f.Closing.Parameters["mass_restart_percent"] = "95" },
+		"percent:90":         func(f *fixture) { f.Closing.Parameters["mass_restart_percent"] = "90" },
 		"status open":        func(f *fixture) { f.operations = f.operations[:3] },
 		"decision height 13": func(f *fixture) { f.Closing.Proposals[0].EndHeight-- },
 		"with its content":   func(f *fixture) { f.operations[0].Operation.Proposal.Value++ },
