@@ -89,6 +89,27 @@ The rest of the 19.7 s is the backlog: members whose nodes start last, [dials](r
 C ended with a real power loss of all machines. Finality returned after about 10 s, and nothing final was lost. **But 2,614 transfers got no receipt before their clients gave up**, and 1,399 of those had settled.
 On an idle network, a node kept refusing retries: [its allowance sustained itself](overload-delay.md#an-allowance-that-sustained-itself). d573b94d fixes that in unit tests. It has not run with real processes.
 
+## 30,000 transfers/s
+
+Two runs of c5230ec8, with 1,000 validators on 125 machines with eight virtual cores and IFMA. The hosts withheld 10% of the median machine's time, 35% of the tenth slowest in a hundred, and 60% of the slowest.
+
+| Run | No fault | The site is cut off | Afterwards |
+| --- | --- | --- | --- |
+| 20,000/s | p99 3.5 s | 4.3 s | 4.4 s |
+| 30,000/s | **13.2 s**; blocks final 1.2 s after their slot | **Overload**: about 18,000/s settled, and one gap of **4.5 slots** | **19% of the run's transfers got no receipt** before the clients gave up |
+
+The first run was meant to have 30,000/s. Two of its six load shards took 86 and 161 s to read their opening balances across sites, eight at a time, and one then sent its whole backlog during the power loss. The lab now reads 48 at a time.
+
+In the second, the median machine was 75% busy, and its threads waited for a core 47% of the time. A validator took 15 µs per transfer, and the tunnel 2.7 more.
+Without the third site, a quorum needs 67 of the remaining 70% of the stake, so it waits for nearly the slowest machine. Up to 45 MB of batches then waited at the leader for that quorum's reports. No answer was wrong.
+
+So one virtual core does not carry 30,000/s among 1,000; the target has two. The largest avoidable cost was [the number of batches](batch-sizes.md). The rest of the profile is flat: signatures 12%, execution 11%, writes to the page cache 6%, the history index 6%.
+
+## 500 ms slots
+
+One run of c5230ec8 with 640 validators on those machines, at 4,000/s for 50 s, missed no slot. The generator began 7 s late, so the first 20 s do not count. Then p50 was 0.76 s, and the worst 10 s had a p99 of **1.28 s** (goal 1.2).
+The median block was final 0.29 s after its slot. The slowest 1% missed one seal, which was 0.29 s away on average. Half of the load's clients are at another site than their node, which costs them 80 ms.
+
 ## What stands in the way
 
 | Goal | Obstacle | Measurement |
