@@ -11,14 +11,15 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 )
 
 const (
 	initialBalance = 1 << 50
-	// retainedBlockCount bounds the memory of the unsigned form, whose blocks are in memory.
-	retainedBlockCount = 16
+	// blockRetention bounds the memory of the unsigned form. A validator that lags by more cannot catch up.
+	blockRetention = 30 * time.Second
 	// readyHeight is the height at which a node accepts its client.
 	readyHeight = 2
 )
@@ -36,6 +37,8 @@ type application struct {
 	hash     [sha256.Size]byte
 	executed []transfer
 	changes  []byte
+	// commitTimes has the times of the retained blocks.
+	commitTimes []time.Time
 
 	clientMutex sync.Mutex
 	client      net.Conn
@@ -96,7 +99,8 @@ func (a *application) FinalizeBlock(_ context.Context, request *abci.RequestFina
 func (a *application) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
 	response := &abci.ResponseCommit{}
 	if a.stateLog == nil {
-		response.RetainHeight = max(0, a.height-retainedBlockCount)
+		a.commitTimes = slices.DeleteFunc(append(a.commitTimes, time.Now()), func(t time.Time) bool { return time.Since(t) > blockRetention })
+		response.RetainHeight = a.height - int64(len(a.commitTimes))
 	} else if _, err := a.stateLog.Write(a.changes); err != nil {
 		return nil, fmt.Errorf("writing the state of height %d: %w", a.height, err)
 	}

@@ -144,6 +144,8 @@ func runBenchmark(o options) (err error) {
 		if connections[index], err = dialUntilTimeout("unix", getSocketPath(o.directory, index)); err != nil {
 			return err
 		}
+		// A node exits when its connection closes, so each must stay open until all replies have arrived.
+		defer connections[index].Close()
 	}
 	secondsBefore, err := sumCPUSeconds(nodes)
 	if err != nil {

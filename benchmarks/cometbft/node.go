@@ -110,6 +110,10 @@ func runNode(o options) error {
 		return err
 	}
 	<-app.ready
+	// A node that is still in block sync neither gossips nor votes.
+	for validator.ConsensusReactor().WaitSync() {
+		time.Sleep(50 * time.Millisecond)
+	}
 	listener, err := net.Listen("unix", getSocketPath(o.directory, o.nodeIndex))
 	if err != nil {
 		return err
