@@ -8,10 +8,13 @@
 package mutants
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"marlowe.example/marrow/internal/base/tomlfile"
@@ -62,10 +65,10 @@ func ReadTable(path string) ([]Mutant, error) {
 	return table.Mutants, nil
 }
 
-// WriteOverlay writes patched copies of the files under the absolute moduleRoot to
-// outputDirectory, and returns the path of the file that `go test -overlay` takes.
-func (m *Mutant) WriteOverlay(moduleRoot, outputDirectory string) (string, error) {
-	replacements := map[string]string{}
+// WritePatchedFiles writes patched copies of the files under the absolute moduleRoot to
+// outputDirectory, and returns their paths by the paths of the originals.
+func (m *Mutant) WritePatchedFiles(moduleRoot, outputDirectory string) (Overlay, error) {
+	replacements := Overlay{}
 	for index, patch := range append([]Patch{m.Patch}, m.ExtraPatches...) {
 		path := filepath.Join(moduleRoot, patch.File)
 		inputPath, isPatched := replacements[path]
@@ -74,21 +77,56 @@ func (m *Mutant) WriteOverlay(moduleRoot, outputDirectory string) (string, error
 		}
 		source, err := os.ReadFile(inputPath)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		if count := strings.Count(string(source), patch.Original); count != 1 {
-			return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", patch.File, count, patch.Original)
+			return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1", patch.File, count, patch.Original)
 		}
 		replacements[path] = filepath.Join(outputDirectory, fmt.Sprint(index, ".go"))
 		patched := strings.Replace(string(source), patch.Original, patch.Replacement, 1)
 		if err := os.WriteFile(replacements[path], []byte(patched), 0o600); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	return replacements, nil
+}
+
+// Overlay has the path of each replacement file, by the path of its original.
+type Overlay map[string]string
+
+var testFunctionPattern = regexp.MustCompile(`(?m)^func ((?:Test|Benchmark|Fuzz)\w*)\(\w+ \*testing\.[TBF]\)`)
+
+// OmitOtherTests gives each test function in packageDirectory except keptFunction the blank name. The compiler then
+// generates no code for it, but still counts its imports as used. The copies are written to outputDirectory.
+func (o Overlay) OmitOtherTests(packageDirectory, keptFunction, outputDirectory string) error {
+	paths, err := filepath.Glob(filepath.Join(packageDirectory, "*_test.go"))
 	if err != nil {
-		return "", err
+		return err
 	}
-	overlayPath := filepath.Join(outputDirectory, "overlay.json")
-	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
+	for _, path := range paths {
+		source, err := os.ReadFile(cmp.Or(o[path], path))
+		if err != nil {
+			return err
+		}
+		source = testFunctionPattern.ReplaceAllFunc(source, func(declaration []byte) []byte {
+			if name := testFunctionPattern.FindSubmatch(declaration)[1]; string(name) != keptFunction {
+				return bytes.Replace(declaration, name, []byte("_"), 1)
+			}
+			return declaration
+		})
+		o[path] = filepath.Join(outputDirectory, filepath.Base(path))
+		if err := os.WriteFile(o[path], source, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteFile writes the file that `go test -overlay` takes to path.
+func (o Overlay) WriteFile(path string) error {
+	content, err := json.Marshal(map[string]Overlay{"Replace": o})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
 }

@@ -1,6 +1,7 @@
 package mutants
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"os/exec"
@@ -11,6 +12,9 @@ import (
 )
 
 var runsMutants = flag.Bool("mutants", false, "compile each mutant and run its test")
+
+// compilerFlags save CPU time, most of which compiles mutants. The mutants already run in parallel.
+const compilerFlags = "-gcflags=marlowe.example/marrow/...=-dwarf=false -c=1"
 
 // TestMutants checks that each patch applies and that its test exists. With -mutants
 // it also checks that the test fails under the patch.
@@ -39,7 +43,8 @@ func TestMutants(t *testing.T) {
 
 func checkMutant(t *testing.T, moduleRoot string, mutant *Mutant) {
 	t.Parallel()
-	overlayPath, err := mutant.WriteOverlay(moduleRoot, t.TempDir())
+	outputDirectory := t.TempDir()
+	overlay, err := mutant.WritePatchedFiles(moduleRoot, outputDirectory)
 	if err != nil {
 		t.Fatalf("%v; update the mutant", err)
 	}
@@ -51,8 +56,14 @@ func checkMutant(t *testing.T, moduleRoot string, mutant *Mutant) {
 	if !*runsMutants {
 		return
 	}
+	overlayPath := filepath.Join(outputDirectory, "overlay.json")
+	if err := cmp.Or(overlay.OmitOtherTests(packageDirectory, function, outputDirectory), overlay.WriteFile(overlayPath)); err != nil {
+		t.Fatal(err)
+	}
 	pattern := "^" + strings.ReplaceAll(mutant.Test, "/", "$/^") + "$"
-	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-timeout=5m", "-run", pattern, "."}
+	arguments := []string{
+		"test", "-overlay", overlayPath, compilerFlags, "-vet=off", "-count=1", "-failfast", "-timeout=5m", "-run", pattern, ".",
+	}
 	command := exec.CommandContext(t.Context(), "go", append(arguments, mutant.Arguments...)...)
 	command.Dir = packageDirectory
 	output, _ := command.CombinedOutput()
