@@ -115,3 +115,10 @@ func TestRepayLeavesReservedFundsAlone(t *testing.T) {
 	apitest.AssertEqual(t, "error", runRepay(), nil)
 	f.requirePaidAmount(testnet.DefaultBalance)
 }
+
+func TestRepaySpendsAllFundsThatAreNotReserved(t *testing.T) {
+	f, runRepay := prepareRepayments(t, apitest.NewTransfer("rest", testnet.DefaultBalance-1))
+	hold := newOpenPayment(f.network.Network, types.ItemHold, "hold", 0, 2, 1)
+	testnet.Must(f.node.Client.SubmitAndWait(t.Context(), f.network.SignTransfers(0, 0, hold)))
+	apitest.AssertEqual(t, "error while the hold is open", runRepay(), nil)
+}

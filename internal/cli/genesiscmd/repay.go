@@ -262,13 +262,6 @@ func (r *repayment) selectFunded(ctx context.Context, members []client.Member) (
 			return nil, err
 		}
 	}
-	for number, text := range response.Reserved {
-		reserved, err := types.ParseAmount(text, r.connection.Config.Genesis.Decimals)
-		if err != nil {
-			return nil, err
-		}
-		balances[uint32(number)] -= min(reserved, balances[uint32(number)])
-	}
 	counts := app.CountAccounts(members)
 	counts[r.member] = uint32(len(balances))
 	mustWait := func(transfer types.Transfer) bool {
