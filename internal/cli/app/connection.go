@@ -17,6 +17,7 @@ import (
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -48,7 +49,7 @@ type Connection struct {
 	PrintsDisputed bool
 	Dispute        atomic.Pointer[client.Problem]
 	// provenCounts is nil until a refusal needs a proof.
-	provenCounts atomic.Pointer[AccountCounts]
+	provenCounts atomic.Pointer[run.AccountCounts]
 }
 
 // recordDispute implements client.Config.OnDisputed.

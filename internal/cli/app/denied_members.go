@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
@@ -30,7 +31,7 @@ func (c *Connection) ReadProvenMembers(
 }
 
 // ProveAccountCounts returns c.provenCounts, which its first call fetches.
-func (c *Connection) ProveAccountCounts(ctx context.Context) (AccountCounts, error) {
+func (c *Connection) ProveAccountCounts(ctx context.Context) (run.AccountCounts, error) {
 	if counts := c.provenCounts.Load(); counts != nil {
 		return *counts, nil
 	}
@@ -38,7 +39,7 @@ func (c *Connection) ProveAccountCounts(ctx context.Context) (AccountCounts, err
 	if err != nil {
 		return nil, err
 	}
-	counts := make(AccountCounts, len(members))
+	counts := make(run.AccountCounts, len(members))
 	for index := range members {
 		counts[members[index].Name] = members[index].AccountCount
 	}
@@ -58,7 +59,7 @@ func (c *Connection) ListMembers(ctx context.Context) (*client.MemberList, error
 	if err != nil || provenCounts == nil {
 		return list, WithExitCode(ExitUnknownOutcome, err)
 	}
-	listedCounts := CountAccounts(list.Members)
+	listedCounts := run.CountAccounts(list.Members)
 	for name, provenCount := range *provenCounts {
 		if listedCounts[name] < provenCount {
 			return nil, fmt.Errorf("%w: the node lists %d accounts of member %q, but the state root proves %d",
@@ -93,35 +94,4 @@ func confirmLookup[T any](ctx context.Context, c *Connection, member string, loo
 		result, refusal = lookUp()
 	}
 	return result, WithExitCode(ExitUnknownOutcome, refusal)
-}
-
-// AccountCounts is keyed by member name.
-type AccountCounts map[string]uint32
-
-func CountAccounts(members []client.Member) AccountCounts {
-	counts := make(AccountCounts, len(members))
-	for _, member := range members {
-		counts[member.Name] = member.AccountCount
-	}
-	return counts
-}
-
-// FindUnknownAccount returns nil if all accounts exist.
-func (c AccountCounts) FindUnknownAccount(accounts ...types.Account) *client.Problem {
-	for _, account := range accounts {
-		if account.Number >= c[account.Member] {
-			return client.NewProblem(client.CodeUnknownAccount, "account %v does not exist", account)
-		}
-	}
-	return nil
-}
-
-// CheckTransfers fails for the first unknown account.
-func (c AccountCounts) CheckTransfers(transfers []types.Transfer) error {
-	for _, transfer := range transfers {
-		if problem := c.FindUnknownAccount(transfer.From, transfer.To); problem != nil {
-			return problem
-		}
-	}
-	return nil
 }

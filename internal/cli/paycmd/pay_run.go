@@ -35,7 +35,7 @@ type paymentRun struct {
 // checkRows finds the rows that refuse the whole file: one with an unknown account, and any refused row of a table.
 // A conflict can show that the rows were numbered again, so that a new ID belongs to a paid row.
 func (r *paymentRun) checkRows(members []client.Member) error {
-	counts, problems := app.CountAccounts(members), r.NewRowErrors()
+	counts, problems := run.CountAccounts(members), r.NewRowErrors()
 	for index, transfer := range r.Transfers {
 		if problem := counts.FindUnknownAccount(transfer.From, transfer.To); problem != nil {
 			problems.Add(r.RowNumbers[index], problem)

@@ -18,7 +18,7 @@ import (
 const maxConcurrentLookups = 8
 
 // checkUnsigned finds an unknown account or an operation without the owner key, before key signs.
-func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *client.Member, counts app.AccountCounts) error {
+func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *client.Member, counts run.AccountCounts) error {
 	if transaction.Operation != nil && key != member.OwnerKey {
 		return client.NewProblem(client.CodeUnauthorizedKey, "%v may not sign this transaction for member %q", key, member.Name)
 	}
@@ -75,7 +75,7 @@ func confirmMemberRefusal(ctx context.Context, a *app.App, c *app.Connection, me
 func ConfirmAccounts(ctx context.Context, a *app.App, c *app.Connection, list *client.MemberList, transfers []types.Transfer) (members []client.Member, err error) {
 	err = confirmMemberRefusal(ctx, a, c, list, func(current []client.Member) error {
 		members = current
-		return app.CountAccounts(members).CheckTransfers(transfers)
+		return run.CountAccounts(members).CheckTransfers(transfers)
 	})
 	if client.GetCode(err) == client.CodeUnknownAccount {
 		return members, nil
@@ -166,7 +166,7 @@ func CheckSignedTransfers(ctx context.Context, c *app.Connection, document *Tran
 	if member.Name != document.Member {
 		return client.NewProblem(client.CodeUnauthorizedKey, "key %v belongs to member %q, expected %q", *raw.GetMemberKey(), member.Name, document.Member)
 	}
-	counts := app.CountAccounts(list.Members)
+	counts := run.CountAccounts(list.Members)
 	for _, transfer := range document.Transfers {
 		if problem := counts.FindUnknownAccount(transfer.From, transfer.To); problem != nil {
 			return problem

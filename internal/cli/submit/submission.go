@@ -13,6 +13,7 @@ import (
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/payment"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
@@ -192,7 +193,7 @@ func settleItem(ctx context.Context, a *app.App, c *app.Connection, s *Submissio
 				return nil
 			}
 		}
-		return checkUnsigned(transaction, key.PublicKey(), cmp.Or(findMemberByName(members, member.Name), member), app.CountAccounts(members))
+		return checkUnsigned(transaction, key.PublicKey(), cmp.Or(findMemberByName(members, member.Name), member), run.CountAccounts(members))
 	})
 	if err != nil {
 		return nil, err
