@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -28,7 +29,7 @@ func TestNewOwnerKeySignsApprovalsAfterManyKeyChanges(t *testing.T) {
 }
 
 func TestOwnerKeyChangesBeyondTheBurstAreRateLimitedButProposalsAreNot(t *testing.T) {
-	f := newThresholdFixture(t)
+	f := addThresholdKey(newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.OwnerKeyDelayBlocks = 4 }}))
 	// The fixture has made one change.
 	current, next := f.rotateOwnerKey(rules.OwnerKeyChangeBurst-1), f.DeriveKey("next", 0)
 	f.changeOwnerKey(current, next.PublicKey(), nil, types.OutcomeRateLimited)
@@ -41,6 +42,8 @@ func TestOwnerKeyChangesBeyondTheBurstAreRateLimitedButProposalsAreNot(t *testin
 	recovered := f.DeriveKey("recovered", 0)
 	replacement := types.Proposal{Kind: types.ProposalReplaceOwnerKey, Member: "member-0", OwnerKey: recovered.PublicKey()}
 	number := f.assertProposal(ledger.ProposalDelayed, replacement, 1, 2, 3)
+	// The default delay passes in a few blocks.
+	f.AppendBlockAt(f.NextSlot()+f.Genesis.CountSlots(types.DefaultOwnerKeyDelay), nil)
 	f.advanceTo(f.Tip.Header.Height + f.Ledger.Registry().Parameters.OwnerKeyDelayBlocks + 1)
 	f.assertProposalStatus(number, ledger.ProposalEnacted)
 
