@@ -198,6 +198,7 @@ func TestOverlappingApprovedFilesRepeatNoRow(t *testing.T) {
 }
 
 func TestVersion3RefusesApprovalsThatMayRepeatADroppedID(t *testing.T) {
+	t.Parallel()
 	f := addThresholdKey(newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.Version = 3 }}))
 	withheld := f.approveTransfers(types.MaxApprovalLifetime, newTransfer("common", 1))
 	f.assertOutcomes(f.signApproved(f.approveTransfers(time.Minute, withheld.Transfers...)), settled)

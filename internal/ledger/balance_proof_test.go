@@ -14,6 +14,7 @@ import (
 )
 
 func TestBalanceProofGivesTheBalancesOfRecentBlocks(t *testing.T) {
+	t.Parallel()
 	const accountCount = 9000
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1, 1}, AccountsPerMember: accountCount}))
 	selector := types.SelectMember(testnet.FormatMemberName(1))
@@ -105,6 +106,7 @@ func runWithEachLayout(t *testing.T, test func(*testing.T, types.ProtocolVersion
 }
 
 func TestBalanceProofRefusesEveryChangedByte(t *testing.T) {
+	t.Parallel()
 	runWithEachLayout(t, changeEveryProofByte)
 }
 
@@ -151,6 +153,7 @@ func TestBalanceProofRefusesAnOmittedPage(t *testing.T) {
 }
 
 func TestBalanceProofOmitsTheDeltasOfOtherPages(t *testing.T) {
+	t.Parallel()
 	const accountsPerMember, blockCount, transfersPerBlock = 100_000, 17, 1000
 	chain := newVersionChain(types.MaxProtocolVersion(), accountsPerMember)
 	for range blockCount {
@@ -169,6 +172,7 @@ func TestBalanceProofOmitsTheDeltasOfOtherPages(t *testing.T) {
 
 // The 16 blocks after the upgrade have a state with sections from both versions.
 func TestProofsAndSnapshotsSpanTheUpgradeToSectionParts(t *testing.T) {
+	t.Parallel()
 	chain := newVersionChain(4, 70_000)
 	appendScatteredTransfers(chain, 20)
 	restored := restoreCopy(t, chain.Network, chain.Ledger)

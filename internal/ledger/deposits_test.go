@@ -118,6 +118,7 @@ func TestLastValidatorCannotWithdraw(t *testing.T) {
 }
 
 func TestOneMemberCannotExhaustIndexesOrEndErasForever(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, testnet.Config{})
 	for range rules.MaxValidatorRegistrations - 1 {
 		f.assertOperation(0, *f.NewRegistration("", 1), settled)

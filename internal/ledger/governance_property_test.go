@@ -157,6 +157,7 @@ func (r *governanceRun) appendRandomBlock() {
 
 // Half of the chains start in version 2. The fixture also checks that the entries explain every balance and deposit.
 func TestRandomGovernanceKeepsTheStakeBoundAndSurvivesRestores(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -188,12 +189,14 @@ func hashRandomStateRoots(t *testing.T, version types.ProtocolVersion, seedCount
 
 // Release 469af79 has computed the expected digest from the same blocks.
 func TestRandomGovernanceOfVersion2KeepsItsStateRoots(t *testing.T) {
+	t.Parallel()
 	const expected = "64542a70e3e4c7d52073f231e9acd82e15bcb59bb4be47a1a2a42eec35d7ac07"
 	assertEqual(t, "digest of the state roots", hashRandomStateRoots(t, 2, 8), expected)
 }
 
 // Release 3c61a0d has computed the expected digest from the same blocks.
 func TestRandomGovernanceOfVersion3KeepsItsStateRoots(t *testing.T) {
+	t.Parallel()
 	const expected = "0473e77cdb21043a07d6d21bd05d32aa2b6d77cf9860bdd13491bf78f948d4e3"
 	assertEqual(t, "digest of the state roots", hashRandomStateRoots(t, 3, 24), expected)
 }

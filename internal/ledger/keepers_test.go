@@ -232,6 +232,7 @@ func TestCopyWithoutAttestationsDoesNotConsumeTheOriginal(t *testing.T) {
 
 // A leader keeps each attestation for up to its lifetime and beyond, and halts make execution forget IDs early.
 func TestNoAttestedTransactionGivesAnIDASecondOutcome(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		f, random := newKeeperFixture(t), rand.New(rand.NewPCG(seed, 3))
 		f.advanceTo(rules.AttestationLifetimeBlocks + 1)

@@ -96,6 +96,7 @@ func TestPendingValidatorIsSlashable(t *testing.T) {
 }
 
 func TestExitedValidatorsStayInTheMeshForTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, testnet.Config{})
 	f.slashValidators(1)
 	f.assertOperation(2, newWithdrawal(2, 0), settled)

@@ -30,6 +30,7 @@ type replicaPair struct {
 }
 
 func TestLedgerMatchesModel(t *testing.T) {
+	t.Parallel()
 	testnet.SeedPropertyTests()
 	rapid.Check(t, func(t *rapid.T) {
 		network := testnet.New(testnet.Config{Stakes: []uint64{100, 200, 300}, MemberCount: modelMembers, AccountsPerMember: 2, Balance: 200, Edit: func(g *types.Genesis) {

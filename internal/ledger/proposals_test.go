@@ -132,6 +132,7 @@ func TestImpossibleProposalIsRejectedOrFails(t *testing.T) {
 }
 
 func TestProposalsInTheStateAreBounded(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, testnet.Config{MemberCount: 6})
 	for index := range rules.MaxOpenProposals {
 		f.assertProposal(ledger.ProposalOpen, newValidatorRemoval(3), 4+index%2)

@@ -53,6 +53,7 @@ func TestDepositBelowARaisedMinimumChangesOnlyToZeroOrTheMinimum(t *testing.T) {
 }
 
 func TestRandomExitsAfterARaisedMinimumKeepApprovedStake(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		random, stakes := rand.New(rand.NewPCG(seed, 2)), []uint64{1000, 1000, 1000, 100, 100}
 		for index := range stakes {

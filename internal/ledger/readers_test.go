@@ -100,7 +100,7 @@ func TestRegistryProofHasReadersAndLatestHandovers(t *testing.T) {
 }
 
 func TestApprovalsPublishHoldersAndAProposalReplacesThem(t *testing.T) {
-	f := newFixture(t, testnet.Config{Stakes: []uint64{10, 90}})
+	f := newFixture(t, testnet.Config{Stakes: []uint64{10, 90}, Edit: func(g *types.Genesis) { g.OwnerKeyDelayBlocks = 4 }})
 	holder, nextKey := f.DeriveKey("holder", 0), f.DeriveKey("owner", 0).PublicKey()
 	policy := testnet.Must(types.NewThresholdKey(1, holder.PublicKey()))
 	f.assertOperation(0, types.Operation{Kind: types.OperationChangeKeys, OwnerKey: policy.PublicKey()}, settled)

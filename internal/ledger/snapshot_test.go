@@ -72,6 +72,7 @@ func TestDeferredLedgerTakesASnapshotOrElseTheGenesis(t *testing.T) {
 }
 
 func TestRestoreRefusesEveryChangedOrMissingByte(t *testing.T) {
+	t.Parallel()
 	runWithEachLayout(t, changeEverySnapshotByte)
 }
 

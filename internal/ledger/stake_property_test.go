@@ -148,6 +148,7 @@ func assertPowerNeedsStake(t *testing.T, before *ledger.Registry, finalized *led
 }
 
 func TestRandomStakeChangesKeepDepositsAndGiveNoPowerWithoutStake(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
