@@ -30,12 +30,13 @@ const (
 	Stall           = "stall"
 	SlowLeader      = "slow_leader"
 	Withhold        = "withhold"
+	FalseHistory    = "false_history"
 )
 
 // Behaviors lists all behaviors.
 var Behaviors = []string{
 	DoubleVote, SurroundVote, UnprotectedPair, TwoBlocks, CensorEvidence, BadSignatures, ForgedTransfers,
-	Flood, FloodInvalid, Stall, Withhold, SlowLeader,
+	Flood, FloodInvalid, Stall, Withhold, SlowLeader, FalseHistory,
 }
 
 // Validate refuses unknown behaviors.
@@ -99,6 +100,7 @@ func (n *faultyNode) attachReplica(r *replica.Replica) {
 		})
 	}
 	n.startFlooder()
+	r.Context.RunEvery(r.Context.Slot, n.selectIDIndex)
 }
 
 // interceptedKinds are the kinds that are neither requests nor responses of loop.Call.
@@ -137,6 +139,8 @@ func (n *faultyNode) Send(peer wire.Peer, kind wire.Kind, payload []byte) {
 	case (kind == wire.KindEvidence || kind == wire.KindStrayVotes) && n.isEnabled(CensorEvidence):
 	case kind == wire.KindProposal && n.secondBlockView == n.turn.View && getsSecondBlock(peer):
 	case n.isForging && (kind == wire.KindSegment || kind == wire.KindProposal):
+	case (kind == wire.KindLookupResponse || kind == wire.KindArchiveResponse) && n.isEnabled(FalseHistory):
+		n.Env.Send(peer, kind, falsifyResponse(kind, payload))
 	case n.isEnabled(BadSignatures):
 		n.sendWithBadSignatures(peer, kind, payload)
 	default:
