@@ -12,6 +12,8 @@ import (
 
 const (
 	maxIDsPerPeerLookup = 8192
+	// maxLookupHeaderBytes bounds the fields of a peerLookup other than its digests.
+	maxLookupHeaderBytes = 32 + types.MaxMemberNameBytes
 	// A reply ends after maxReceiptsPerReply receipts, or with the receipt that
 	// passes targetReplyBytes.
 	maxReceiptsPerReply = 256

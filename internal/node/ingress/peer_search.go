@@ -163,7 +163,8 @@ func (s *peerSearch) runRound(ctx context.Context, queries []peerQuery, required
 	requests, pathHeight := make([]PeerRequest, len(queries)), s.ingress.config.Store.Tip().Header.Height
 	for index, query := range queries {
 		lookup := peerLookup{s.lastHeight, pathHeight, listDigests(query.listRequested()), s.member}
-		requests[index] = PeerRequest{Validator: query.node, Payload: codec.Encode(&lookup)}
+		buffer := make([]byte, 0, len(lookup.digests)*len(types.IDDigest{})+maxLookupHeaderBytes)
+		requests[index] = PeerRequest{Validator: query.node, Payload: codec.Append(buffer, &lookup)}
 		requests[index].IsSpare = index >= requiredCount
 	}
 	replies, err := s.ingress.config.Node.CallPeers(ctx, requests)

@@ -143,7 +143,7 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	screening, admitting := make(chan struct{}, workerCount), make(chan struct{}, workerCount)
-	remoteGroups := &groupMerger{interval: remoteGroupInterval, workers: &workers, admit: func(submissions group) {
+	remoteGroups := &groupMerger{selectInterval: in.selectBusyGroupInterval, workers: &workers, admit: func(submissions group) {
 		in.queue.finishGroup(submissions, in.admitSubmissions(ctx, submissions))
 	}}
 	for {

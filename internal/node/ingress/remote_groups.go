@@ -5,14 +5,11 @@ import (
 	"time"
 )
 
-// remoteGroupInterval separates the admissions that ask the archive or peers, unless they are full. One round of such
-// requests costs as much CPU time as 15 transfers, whatever its size. journal/bounded-history-runs.md has the profile.
-const remoteGroupInterval = busyGroupInterval
-
-// groupMerger passes groups to admit. It merges those that arrive within interval after the previous call.
+// groupMerger passes groups to admit, and merges those that arrive within an interval after the previous call. One round of
+// requests to the archive nodes costs the CPU time of 30 transfers. journal/bounded-history-runs.md has the profile.
 type groupMerger struct {
-	interval time.Duration
-	admit    func(group)
+	selectInterval func() time.Duration
+	admit          func(group)
 	// workers runs the calls of admit, and the timer.
 	workers *sync.WaitGroup
 
@@ -43,7 +40,7 @@ func (m *groupMerger) addGroup(submissions group) {
 
 func (m *groupMerger) runTimer() {
 	for hasTimer := true; hasTimer; {
-		time.Sleep(m.interval)
+		time.Sleep(m.selectInterval())
 		m.mutex.Lock()
 		hasTimer = m.admitWaiting()
 		m.hasTimer = hasTimer

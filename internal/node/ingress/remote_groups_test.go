@@ -15,7 +15,8 @@ func TestRemoteGroupsShareOneAdmissionPerInterval(t *testing.T) {
 			submissionCount int
 		}
 		admissions, startTime := make(chan admission, 10), time.Now()
-		merger := groupMerger{interval: time.Second, workers: new(sync.WaitGroup), admit: func(submissions group) {
+		selectInterval := func() time.Duration { return time.Second }
+		merger := groupMerger{selectInterval: selectInterval, workers: new(sync.WaitGroup), admit: func(submissions group) {
 			admissions <- admission{time.Since(startTime), len(submissions)}
 		}}
 		for _, step := range []struct {

@@ -188,6 +188,9 @@ func (g group) listUndecided() []*item {
 // splitByArchivedIDs separates the submissions that repeat an ID whose outcome is in the archive.
 func (g group) splitByArchivedIDs(index History) (others, archived group) {
 	undecided := appendSecondaryIDs(g.listUndecided())
+	if len(undecided) == 0 {
+		return g, nil
+	}
 	isArchived := map[*transaction]bool{}
 	for _, itemIndex := range index.MatchArchivedIDs(listItemDigests(undecided)) {
 		isArchived[undecided[itemIndex].transaction] = true
