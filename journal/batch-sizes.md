@@ -10,7 +10,7 @@ Batches were this small on purpose. Between sites, 20 KiB fit TCP's initial wind
 ## Options
 
 Each figure is one run of the simulator's peak load, with 24 validators on three sites, unlimited links and cores. The number of batches depends little on the number of validators: 70 had 759 and 344 before.
-The p99 of such runs varies by about 0.1 s.
+The p99 of such runs varies by 0.2 s.
 
 | Bulk batches, up to 60 KiB | Near the seal | Batches per block at 30,000/s; messages per validator | p99, s | At 12,000/s |
 | --- | --- | --- | --- | --- |
@@ -19,7 +19,10 @@ The p99 of such runs varies by about 0.1 s.
 | Block/128 | 20 KiB | 373; 607 | 2.37 | 230; 403 |
 | Block/64, up to 80 KiB | 20 KiB | 351; 585 | 2.43 | |
 | Block/128 | Block/256, from 9 to 20 KiB | 375; 608 | 2.36 | 255; 435 |
-| **20 KiB + (block − 5 MiB)/96** | **9 KiB + half of that growth** | 380; 620 | 2.60 | As before |
+| **20 KiB + (block − 5 MiB)/96** | **9 KiB + half of that growth** | 380; 620 | 2.61 | As before |
+
+Three more seeds of the first and the last row had 661 to 664 batches against 359 to 369, and a p99 of 2.36 to 2.42 s against 2.36 to 2.43 s.
+While a site is cut off, the four seeds had 2.45 to 2.87 s against 2.66 to 2.97 s. So the change may cost 0.1 to 0.2 s there, where cores are unlimited.
 
 ## What failed
 
