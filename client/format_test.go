@@ -45,7 +45,6 @@ func TestPaymentInFlightAtTheActivationSettlesOnce(t *testing.T) {
 	apitest.WaitUntil(t, "the transfers are pending", func() bool { return node.Ingress.CountPending() == 2 })
 	network.DropForwarded()
 	signalVersion5(network)
-	// Ingress checks a pending transaction again after a few blocks.
 	apitest.WaitUntil(t, "the transfers have outcomes", func() bool {
 		network.FinalizeBlock()
 		return len(result) > 0

@@ -438,6 +438,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 
 ### Clients, statements and answers
 
+- [The activation of version 5 delayed pending transfers by three slots](activation-delayed-pending-transfers.md)
 - [A node that was behind denied a new member](behind-node-denied-member.md)
 - [The wait for counted entries outlasted a short timeout](counted-entries-outlasted-the-timeout.md)
 - [A shutdown ended a CSV statement as a success](csv-statement-truncated-at-shutdown.md)

@@ -169,6 +169,9 @@ func (in *Ingress) Run(ctx context.Context) {
 // ApplyBlock is the synchronous form of HandleFinalized, for a caller that does not run Run.
 func (in *Ingress) ApplyBlock(finalized *ledger.Finalized) {
 	header := &finalized.Block.Header
+	if finalized.Result.Registry.NextVersion().Rules() != header.Rules() {
+		in.pending.recordUpgrade(header.Height)
+	}
 	wakeCohorts(in.pending.applyBlock(finalized, in.describeBlock(header.Height, header.Slot)))
 }
 

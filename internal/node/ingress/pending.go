@@ -93,6 +93,8 @@ type pendingTable struct {
 	weights fairshare.Counter
 	// wasShared means that several members had pending IDs before the last block.
 	wasShared bool
+	// upgradeHeight is that of the last block that has ended a protocol version, and with it perhaps a transaction format.
+	upgradeHeight uint64
 	// expired holds the current generation and the previous one.
 	expired [2]map[types.IDDigest]struct{}
 	// earlierWaiters have missed a block. It wakes them last, so many newer requests register before they do.
@@ -133,6 +135,13 @@ func (t *pendingTable) applyBlock(finalized *ledger.Finalized, at apitypes.AtBlo
 	t.publishCounts()
 	t.at = at
 	return append(t.earlierWaiters.takeCohorts(), t.waiters.takeCohorts()...)
+}
+
+// recordUpgrade makes each submission repeat its admission once the block at height is applied.
+func (t *pendingTable) recordUpgrade(height uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.upgradeHeight = height
 }
 
 // resolveIncluded sets the outcomes of the pending IDs that the block contains.
@@ -229,7 +238,8 @@ func (t *pendingTable) collectOutcomes(s *submission, waiters *waiterQueue, dead
 			isWaiting = true
 		}
 	}
-	needsCheck := s.hasMissedBlocks || s.at.Height >= s.checkedHeight+maxUncheckedBlocks
+	hasUpgraded := s.checkedHeight < t.upgradeHeight && t.upgradeHeight <= s.at.Height
+	needsCheck := s.hasMissedBlocks || hasUpgraded || s.at.Height >= s.checkedHeight+maxUncheckedBlocks
 	if !isWaiting || needsCheck || !time.Now().Before(deadline) {
 		return nil
 	}

@@ -60,6 +60,24 @@ func TestRequestThatMissedABlockWakesBeforeNewerOnes(t *testing.T) {
 	})
 }
 
+func TestUpgradeEndsTheWaitWithItsBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, finished := newPendingTable(client.AtBlock{}, 1), make(chan struct{}, 1)
+		go func() {
+			s := &submission{items: []item{{transaction: new(transaction), pending: new(pendingID)}}}
+			table.waitForOutcomes(t.Context(), s, time.Now().Add(time.Minute))
+			finished <- struct{}{}
+		}()
+		table.recordUpgrade(2)
+		for height := range 2 {
+			wakeCohorts(table.applyBlock(nil, client.AtBlock{Height: uint64(height) + 1}))
+			if synctest.Wait(); len(finished) != height {
+				t.Fatalf("%d waits have ended at height %d, expected %d", len(finished), height+1, height)
+			}
+		}
+	})
+}
+
 func TestWaitersWakeSoonAfterTheirOwnDeadlines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := newPendingTable(client.AtBlock{}, 1)

@@ -119,7 +119,7 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*PooledBatch) bool) (or
 	}
 	if p.AreBlocksFull() {
 		slices.SortStableFunc(ordered, func(left, right *PooledBatch) int {
-			return CompareSizes(left.SignedBatch.Batch, right.SignedBatch.Batch)
+			return CompareSizes(left.Batch, right.Batch)
 		})
 	}
 	p.MarkOrdered(ordered)
@@ -229,7 +229,7 @@ func FindCopies[V any](p *Pool, searched map[ledger.Fingerprint]V) iter.Seq2[V, 
 func ListContents(batches []*PooledBatch) []*ledger.Batch {
 	contents := make([]*ledger.Batch, len(batches))
 	for index, batch := range batches {
-		contents[index] = batch.SignedBatch.Batch
+		contents[index] = batch.Batch
 	}
 	return contents
 }
