@@ -45,7 +45,7 @@ func parseHeight(name, text string, latestHeight uint64) (uint64, error) {
 }
 
 // selectBlock returns the block that query names, which is at most that of registry.
-func (s *Server) selectBlock(query HeightQuery, registry *ledger.Registry) (apitypes.AtBlock, error) {
+func (s *balanceServer) selectBlock(query HeightQuery, registry *ledger.Registry) (apitypes.AtBlock, error) {
 	height, err := parseHeight("height", query.Height, registry.Height)
 	if err != nil || height == registry.Height {
 		return s.describeBlock(registry.Height, registry.Slot), err
@@ -61,7 +61,7 @@ type balanceInput struct {
 	HeightQuery
 }
 
-func (s *Server) getBalance(ctx context.Context, input *balanceInput) (*apitypes.Balance, error) {
+func (s *balanceServer) getBalance(ctx context.Context, input *balanceInput) (*apitypes.Balance, error) {
 	account := types.Account(input.AccountPath)
 	funds, registry, err := s.config.Ledger.ListFunds([]types.Account{account})
 	if err != nil {
@@ -81,7 +81,7 @@ type balanceProofInput struct {
 	Accounts []string `query:"account" required:"true" doc:"Accounts such as acme/17, or all of acme/*, separated by commas"`
 }
 
-func (s *Server) getBalanceProof(ctx context.Context, input *balanceProofInput) (*output[[]byte], error) {
+func (s *balanceServer) getBalanceProof(ctx context.Context, input *balanceProofInput) (*output[[]byte], error) {
 	if len(input.Accounts) > apitypes.MaxProofSelectors {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d accounts, the limit is %d", len(input.Accounts), apitypes.MaxProofSelectors)
 	}
@@ -117,7 +117,7 @@ type memberBalancesInput struct {
 	Limit  uint32 `query:"limit" default:"50000" minimum:"1" maximum:"50000"`
 }
 
-func (s *Server) listMemberBalances(ctx context.Context, input *memberBalancesInput) (*apitypes.MemberBalances, error) {
+func (s *balanceServer) listMemberBalances(ctx context.Context, input *memberBalancesInput) (*apitypes.MemberBalances, error) {
 	funds, registry, err := s.config.Ledger.ListFundsInRange(input.Member, input.Cursor, input.Limit)
 	if err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ func splitFunds(funds []ledger.Funds) (totals, reserved []uint64) {
 }
 
 // rewindRange is history's ComputeBalances for an anchor that history may not have yet.
-func (s *Server) rewindRange(ctx context.Context, first types.Account, at history.Position, anchorHeight uint64, amounts []uint64) error {
+func (s *balanceServer) rewindRange(ctx context.Context, first types.Account, at history.Position, anchorHeight uint64, amounts []uint64) error {
 	if at.Height > anchorHeight {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (s *Server) rewindRange(ctx context.Context, first types.Account, at histor
 }
 
 // computeBalance returns the sum of the balances of selector before the position at.
-func (s *Server) computeBalance(ctx context.Context, selector types.AccountSelector, at history.Position) (total uint64, err error) {
+func (s *balanceServer) computeBalance(ctx context.Context, selector types.AccountSelector, at history.Position) (total uint64, err error) {
 	if !selector.IsWildcard {
 		current, err := s.config.Ledger.Balance(selector.Account())
 		if err != nil {
@@ -196,7 +196,7 @@ func hasAccount(registry *ledger.Registry, account types.Account) bool {
 	return member != nil && account.Number < member.AccountCount
 }
 
-func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (*apitypes.Balances, error) {
+func (s *balanceServer) getBalances(r *http.Request, query *apitypes.BalancesRequest) (*apitypes.Balances, error) {
 	if len(query.Accounts) > apitypes.MaxAccountsPerRequest {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d accounts, the limit is %d", len(query.Accounts), apitypes.MaxAccountsPerRequest)
 	}
@@ -233,7 +233,7 @@ func (s *Server) getBalances(r *http.Request, query *apitypes.BalancesRequest) (
 }
 
 // rewindBalances changes amounts, the balances of accounts at currentHeight, to those at height.
-func (s *Server) rewindBalances(ctx context.Context, accounts []types.Account, amounts []uint64, currentHeight, height uint64) (at apitypes.AtBlock, err error) {
+func (s *balanceServer) rewindBalances(ctx context.Context, accounts []types.Account, amounts []uint64, currentHeight, height uint64) (at apitypes.AtBlock, err error) {
 	if height > currentHeight {
 		return at, newBehindProblem(height)
 	}

@@ -45,7 +45,7 @@ func (s *Server) readFinalizedBlockTime(ctx context.Context, height uint64) (api
 	return s.readBlockTime(height)
 }
 
-func (s *Server) summarizeBlock(header *types.Header) apitypes.BlockSummary {
+func (s *blockServer) summarizeBlock(header *types.Header) apitypes.BlockSummary {
 	described := apitypes.BlockSummary{AtBlock: s.describeBlock(header.Height, header.Slot), Hash: header.Hash(), Era: header.Era(), Header: *header}
 	if summary, err := s.config.History.ReadSummary(header.Height); err == nil || header.Height == 0 {
 		described.Counts = &apitypes.BlockCounts{
@@ -65,7 +65,7 @@ type blockListInput struct {
 	Limit  int    `query:"limit" default:"20" minimum:"1" maximum:"256"`
 }
 
-func (s *Server) listBlocks(_ context.Context, input *blockListInput) (*apitypes.BlockList, error) {
+func (s *blockServer) listBlocks(_ context.Context, input *blockListInput) (*apitypes.BlockList, error) {
 	list, end := new(apitypes.BlockList), s.config.History.Coverage().Height+1
 	if input.Cursor != 0 {
 		end = min(end, input.Cursor)
@@ -92,7 +92,7 @@ type blockInput struct {
 	HistoryHeight uint64 `query:"history_height" doc:"Adds the path to the history root of this later block."`
 }
 
-func (s *Server) getBlock(ctx context.Context, input *blockInput) (*apitypes.Block, error) {
+func (s *blockServer) getBlock(ctx context.Context, input *blockInput) (*apitypes.Block, error) {
 	if err := s.checkFinalized(ctx, max(input.Height, input.HistoryHeight)); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (s *Server) getFinality(ctx context.Context, input *HeightPath) (*types.Fin
 	return s.config.Store.ReadFinalityProof(input.Height)
 }
 
-func (s *Server) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]byte], error) {
+func (s *blockServer) getRawBlock(ctx context.Context, input *HeightPath) (*output[[]byte], error) {
 	if err := cmp.Or(s.checkFinalized(ctx, input.Height), s.checkUnsuspected(input.Height)); err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ type blockExcerptInput struct {
 	Indexes []uint32 `query:"indexes" required:"true" doc:"The ascending indexes of entries, separated by commas"`
 }
 
-func (s *Server) getBlockExcerpt(ctx context.Context, input *blockExcerptInput) (*output[[]byte], error) {
+func (s *blockServer) getBlockExcerpt(ctx context.Context, input *blockExcerptInput) (*output[[]byte], error) {
 	if len(input.Indexes) > apitypes.MaxExcerptEntries {
 		return nil, apitypes.NewProblem(apitypes.CodeTooLarge, "the request has %d indexes, the limit is %d", len(input.Indexes), apitypes.MaxExcerptEntries)
 	}
@@ -165,7 +165,7 @@ type rejectionListInput struct {
 	Limit  int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 }
 
-func (s *Server) listRejections(ctx context.Context, input *rejectionListInput) (*apitypes.RejectionList, error) {
+func (s *blockServer) listRejections(ctx context.Context, input *rejectionListInput) (*apitypes.RejectionList, error) {
 	at, err := s.readFinalizedBlockTime(ctx, input.Height)
 	list := &apitypes.RejectionList{AtBlock: at, Rejections: []*types.Receipt{}}
 	if err != nil || input.Height == 0 {
@@ -189,14 +189,14 @@ type eraListInput struct {
 	From uint64 `query:"from" doc:"The era that the first proof ends"`
 }
 
-func (s *Server) listEras(_ context.Context, input *eraListInput) (*apitypes.EraList, error) {
+func (s *blockServer) listEras(_ context.Context, input *eraListInput) (*apitypes.EraList, error) {
 	currentEra := s.config.Ledger.Registry().Set.Era()
 	eras, err := s.readEras(input.From, min(currentEra, input.From+maxErasPerPage))
 	return &apitypes.EraList{CurrentEra: currentEra, Eras: eras}, err
 }
 
 // readEras returns the proofs that lead from firstEra to lastEra.
-func (s *Server) readEras(firstEra, lastEra uint64) ([]types.EraProof, error) {
+func (s *blockServer) readEras(firstEra, lastEra uint64) ([]types.EraProof, error) {
 	eras := []types.EraProof{}
 	for era := firstEra; era < lastEra; era++ {
 		proof, err := s.config.Store.ReadEraProof(era)

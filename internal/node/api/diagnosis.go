@@ -33,21 +33,21 @@ const (
 // warningChecks has, for each code, the function that returns its detail, or "" if it does not apply.
 var warningChecks = []struct {
 	code     apitypes.WarningCode
-	describe func(*Server, *apitypes.Status) string
+	describe func(*statusServer, *apitypes.Status) string
 }{
-	{apitypes.WarningWaitingForRegisteredStake, (*Server).describeWaitForRegisteredStake},
-	{apitypes.WarningDigestStoreFailing, (*Server).describeDigestStoreFailure},
-	{apitypes.WarningRefusingPayments, (*Server).describeRefusals},
-	{apitypes.WarningSlowPayments, (*Server).describeSlowPayments},
-	{apitypes.WarningSlowDisk, (*Server).describeSlowDisk},
-	{apitypes.WarningFullLink, (*Server).describeFullLink},
-	{apitypes.WarningLateStake, (*Server).describeLateStake},
-	{apitypes.WarningWrongValidatorKey, (*Server).describeWrongValidatorKey},
-	{apitypes.WarningWaitingForIDs, (*Server).describeWaitForIDs},
+	{apitypes.WarningWaitingForRegisteredStake, (*statusServer).describeWaitForRegisteredStake},
+	{apitypes.WarningDigestStoreFailing, (*statusServer).describeDigestStoreFailure},
+	{apitypes.WarningRefusingPayments, (*statusServer).describeRefusals},
+	{apitypes.WarningSlowPayments, (*statusServer).describeSlowPayments},
+	{apitypes.WarningSlowDisk, (*statusServer).describeSlowDisk},
+	{apitypes.WarningFullLink, (*statusServer).describeFullLink},
+	{apitypes.WarningLateStake, (*statusServer).describeLateStake},
+	{apitypes.WarningWrongValidatorKey, (*statusServer).describeWrongValidatorKey},
+	{apitypes.WarningWaitingForIDs, (*statusServer).describeWaitForIDs},
 }
 
 // addDiagnosis derives status.Diagnosis and status.IsReady from the other fields.
-func (s *Server) addDiagnosis(status *apitypes.Status) {
+func (s *statusServer) addDiagnosis(status *apitypes.Status) {
 	err := s.checkReadiness(&status.ReplicaStatus)
 	status.IsReady = err == nil
 	if problem, isProblem := errors.AsType[*apitypes.Problem](err); isProblem {
@@ -80,7 +80,7 @@ func describeUnreadiness(status *apitypes.Status, problem *apitypes.Problem) str
 }
 
 // describeLateValidators returns those with the highest product of stake and lateness, and the count of all.
-func (s *Server) describeLateValidators(byIndex []apitypes.Lateness) (late []apitypes.LateValidator, lateCount int) {
+func (s *statusServer) describeLateValidators(byIndex []apitypes.Lateness) (late []apitypes.LateValidator, lateCount int) {
 	registry := s.config.Ledger.Registry()
 	var indexes []types.NodeID
 	var weights []float64
@@ -102,12 +102,12 @@ func (s *Server) describeLateValidators(byIndex []apitypes.Lateness) (late []api
 }
 
 // exceedsSlots reports whether meanSeconds, a mean over the blocks of timing, is above limitSlots.
-func (s *Server) exceedsSlots(timing *apitypes.BlockTiming, meanSeconds, limitSlots float64) bool {
+func (s *statusServer) exceedsSlots(timing *apitypes.BlockTiming, meanSeconds, limitSlots float64) bool {
 	limitSeconds := limitSlots * s.config.Genesis.SlotDuration().Seconds()
 	return meanSeconds*float64(timing.BlockCount) > limitSeconds*float64(max(timing.BlockCount, minTimedBlocks))
 }
 
-func (s *Server) describeRefusals(*apitypes.Status) string {
+func (s *statusServer) describeRefusals(*apitypes.Status) string {
 	return s.refusals.describeRefusals(s.config.Now(), s.config.Genesis.SlotDuration())
 }
 
@@ -118,7 +118,7 @@ func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
 	return "the node is a validator's, but does not vote: its validator.key is missing, or is not the registered key"
 }
 
-func (s *Server) describeWaitForIDs(status *apitypes.Status) string {
+func (s *statusServer) describeWaitForIDs(status *apitypes.Status) string {
 	if member := status.MemberWithoutKeeper; member != "" {
 		return "payments of " + member + " wait, because neither one of its nodes " +
 			"nor a majority of the archive nodes attests their IDs"
@@ -134,7 +134,7 @@ func (s *Server) describeWaitForIDs(status *apitypes.Status) string {
 	return "payments wait, because the quorum needs validators that lack the IDs of old blocks; largest: " + strings.Join(names, ", ")
 }
 
-func (s *Server) describeSlowPayments(status *apitypes.Status) string {
+func (s *statusServer) describeSlowPayments(status *apitypes.Status) string {
 	timing := &status.BlockTiming
 	if !s.exceedsSlots(timing, timing.MeanSeconds, maxBlockDelaySlots) {
 		return ""
@@ -147,7 +147,7 @@ func (s *Server) describeSlowPayments(status *apitypes.Status) string {
 		timing.MeanSeconds, longest.Phase, longest.MeanSeconds)
 }
 
-func (s *Server) describeSlowDisk(status *apitypes.Status) string {
+func (s *statusServer) describeSlowDisk(status *apitypes.Status) string {
 	timing := &status.BlockTiming
 	for _, phase := range timing.Phases {
 		if phase.Phase == timeline.PhaseDisk.String() && s.exceedsSlots(timing, phase.MeanSeconds, maxDiskDelaySlots) {
@@ -168,7 +168,7 @@ func (*Server) describeFullLink(status *apitypes.Status) string {
 		1000*link.QueueingSeconds, 100*link.RetransmittedRatio, 8*link.SentBytesPerSecond/1e6)
 }
 
-func (s *Server) describeLateStake(status *apitypes.Status) string {
+func (s *statusServer) describeLateStake(status *apitypes.Status) string {
 	timing := &status.BlockTiming
 	if timing.LateStakeRatio < 1.0/3 || !s.exceedsSlots(timing, timing.MeanSeconds, maxLateStakeDelaySlots) {
 		return ""

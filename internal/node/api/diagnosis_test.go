@@ -64,7 +64,7 @@ func TestEachMeasurementCausesOnlyItsWarnings(t *testing.T) {
 		}
 		var codes []string
 		for _, check := range warningChecks {
-			if check.describe(server, status) != "" {
+			if check.describe(&statusServer{server}, status) != "" {
 				codes = append(codes, string(check.code))
 			}
 		}

@@ -122,7 +122,7 @@ func (s *Server) describeEntry(entry *timedEntry) apitypes.Entry {
 }
 
 // scanPage yields the entries that page selects from firstHeight through lastHeight.
-func (s *Server) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter.Seq2[types.Entry, error], error) {
+func (s *entryServer) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter.Seq2[types.Entry, error], error) {
 	selector, selectorErr := s.parseSelector(page.Account)
 	position, cursorErr := s.parseEntryCursor(page.Cursor)
 	firstInRange, lastHeight, rangeErr := s.findHeights(page.TimeRange, lastHeight)
@@ -143,7 +143,7 @@ func (s *Server) scanPage(page *EntryPage, firstHeight, lastHeight uint64) (iter
 }
 
 // readEntryPage returns a page of the entries from firstHeight through the block last.
-func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitypes.AtBlock) (*apitypes.EntryList, error) {
+func (s *entryServer) readEntryPage(page *EntryPage, firstHeight uint64, last apitypes.AtBlock) (*apitypes.EntryList, error) {
 	entries, err := s.scanPage(page, firstHeight, last.Height)
 	if err != nil {
 		return nil, err
@@ -165,12 +165,12 @@ func (s *Server) readEntryPage(page *EntryPage, firstHeight uint64, last apitype
 	return list, nil
 }
 
-func (s *Server) listEntries(_ context.Context, page *EntryPage) (*apitypes.EntryList, error) {
+func (s *entryServer) listEntries(_ context.Context, page *EntryPage) (*apitypes.EntryList, error) {
 	coverage := s.config.History.Coverage()
 	return s.readEntryPage(page, 1, s.describeBlock(coverage.Height, coverage.Slot))
 }
 
-func (s *Server) listEvents(ctx context.Context, page *EntryPage) (*apitypes.EntryList, error) {
+func (s *entryServer) listEvents(ctx context.Context, page *EntryPage) (*apitypes.EntryList, error) {
 	page.includesNotices = true
 	return s.listEntries(ctx, page)
 }
@@ -180,7 +180,7 @@ type blockEntriesInput struct {
 	EntryPage
 }
 
-func (s *Server) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*apitypes.EntryList, error) {
+func (s *entryServer) listBlockEntries(ctx context.Context, input *blockEntriesInput) (*apitypes.EntryList, error) {
 	at, err := s.readFinalizedBlockTime(ctx, input.Height)
 	if err != nil {
 		return nil, err

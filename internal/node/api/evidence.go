@@ -28,7 +28,7 @@ var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
 	enforcer.StatusBusy:          apitypes.CodeOverloaded,
 }
 
-func (s *Server) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest) (*apitypes.EvidenceResponse, error) {
+func (s *evidenceServer) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest) (*apitypes.EvidenceResponse, error) {
 	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > apitypes.MaxDocumentsPerRequest {
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, apitypes.MaxDocumentsPerRequest)
 	}
@@ -82,7 +82,7 @@ func findNoDepositHeight(registry *ledger.Registry, validators types.Bitmap) (he
 }
 
 // appendPenalty appends the validator's penalty, if it exists and has one.
-func (s *Server) appendPenalty(penalties []apitypes.Penalty, validator *ledger.Validator) []apitypes.Penalty {
+func (s *evidenceServer) appendPenalty(penalties []apitypes.Penalty, validator *ledger.Validator) []apitypes.Penalty {
 	if validator == nil || validator.Penalty == nil {
 		return penalties
 	}
@@ -93,7 +93,7 @@ func (s *Server) appendPenalty(penalties []apitypes.Penalty, validator *ledger.V
 	})
 }
 
-func (s *Server) listPenalties(context.Context, *noInput) (*apitypes.PenaltyList, error) {
+func (s *evidenceServer) listPenalties(context.Context, *noInput) (*apitypes.PenaltyList, error) {
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.PenaltyList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Penalties: []apitypes.Penalty{}}
 	for index := range registry.Validators {
@@ -108,7 +108,7 @@ type validatorInput struct {
 	Validator uint32 `path:"validator"`
 }
 
-func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
+func (s *evidenceServer) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
 	registry := s.config.Ledger.Registry()
 	validator := registry.FindDepositHolder(types.NodeID(input.Validator))
 	if validator == nil || validator.Penalty == nil {
@@ -124,7 +124,7 @@ func (s *Server) exportEvidence(ctx context.Context, input *validatorInput) (*ty
 	return s.config.Prover.WithBlockReader(s.config.History.ReadBlock).BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
 }
 
-func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {
+func (s *evidenceServer) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {
 	if report := s.config.Node.GetForkReport(); report != nil {
 		return s.addProofsOfPossession(report), nil
 	}
@@ -135,7 +135,7 @@ func (s *Server) getForkReport(context.Context, *noInput) (*types.ForkReport, er
 }
 
 // addProofsOfPossession completes a report that the first release has stored, if the node has the signers' registrations.
-func (s *Server) addProofsOfPossession(report *types.ForkReport) *types.ForkReport {
+func (s *evidenceServer) addProofsOfPossession(report *types.ForkReport) *types.ForkReport {
 	if len(report.ProofsOfPossession) > 0 {
 		return report
 	}

@@ -6,8 +6,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
@@ -50,21 +54,34 @@ type entryStreamInput struct {
 	Resumption
 }
 
-func (s *Server) streamEntries(stream *eventStream, input *entryStreamInput) error {
+// feedServer has the handlers of the streams that follow the chain.
+type feedServer struct {
+	*Server
+	writers *semaphore.Weighted
+	chunks  *lru.Cache[feedRange, func() (feedChunk, error)]
+}
+
+func newFeedServer(shared *Server) *feedServer {
+	s := &feedServer{Server: shared, writers: semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0)))}
+	s.chunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.
+	return s
+}
+
+func (s *feedServer) streamEntries(stream *eventStream, input *entryStreamInput) error {
 	return s.streamFeed(stream, input, feedRange{})
 }
 
-func (s *Server) streamEvents(stream *eventStream, input *entryStreamInput) error {
+func (s *feedServer) streamEvents(stream *eventStream, input *entryStreamInput) error {
 	return s.streamFeed(stream, input, feedRange{selection: history.Selection{IncludesNotices: true}})
 }
 
-func (s *Server) streamIncomingHolds(stream *eventStream, input *entryStreamInput) error {
+func (s *feedServer) streamIncomingHolds(stream *eventStream, input *entryStreamInput) error {
 	selection := history.Selection{IncludesNotices: true, OmitsItemFields: true}
 	return s.streamFeed(stream, input, feedRange{selection: selection, hasOnlyIncomingHolds: true})
 }
 
 // streamFeed completes feed with the accounts and the positions of input.
-func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, feed feedRange) error {
+func (s *feedServer) streamFeed(stream *eventStream, input *entryStreamInput, feed feedRange) error {
 	selector, selectorErr := s.parseSelector(input.Account)
 	feed.selection.Accounts = selector
 	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
@@ -87,7 +104,7 @@ func (s *Server) streamFeed(stream *eventStream, input *entryStreamInput, feed f
 
 // describeSelectorError replaces err by a retryable problem if the selector may exist in a block that
 // the node lacks: one that its peers have finalized, or one before from, which the reader has received.
-func (s *Server) describeSelectorError(err error, from history.Position) error {
+func (s *feedServer) describeSelectorError(err error, from history.Position) error {
 	if !errors.Is(err, ledger.ErrUnknownAccount) && !errors.Is(err, ledger.ErrUnknownMember) && apitypes.GetCode(err) != apitypes.CodeUnknownMember {
 		return err
 	}
@@ -100,17 +117,17 @@ func (s *Server) describeSelectorError(err error, from history.Position) error {
 	return err
 }
 
-func (s *Server) writeFeedChunk(stream *eventStream, chunk feedChunk) error {
-	if err := s.feedWriters.Acquire(stream.ctx, 1); err != nil {
+func (s *feedServer) writeFeedChunk(stream *eventStream, chunk feedChunk) error {
+	if err := s.writers.Acquire(stream.ctx, 1); err != nil {
 		return err
 	}
-	defer startLease(func() { s.feedWriters.Release(1) }, feedWriteLease)()
+	defer startLease(func() { s.writers.Release(1) }, feedWriteLease)()
 	return stream.writeEvents(chunk.events)
 }
 
 // waitForNextBlock fails once a fork has halted the node: no block follows, and a
 // subscriber must learn that entries which it has received are disputed.
-func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
+func (s *feedServer) waitForNextBlock(ctx context.Context, height uint64) error {
 	if err := s.checkUndisputed(math.MaxUint64); err != nil && s.config.History.Coverage().Height < height {
 		return err
 	}
@@ -118,7 +135,7 @@ func (s *Server) waitForNextBlock(ctx context.Context, height uint64) error {
 }
 
 // readFeedChunk encodes recent entries once for all subscribers with the same selector.
-func (s *Server) readFeedChunk(ctx context.Context, entries feedRange) (feedChunk, error) {
+func (s *feedServer) readFeedChunk(ctx context.Context, entries feedRange) (feedChunk, error) {
 	if err := s.checkUnsuspected(entries.lastHeight); err != nil {
 		return feedChunk{}, err
 	}
@@ -133,17 +150,17 @@ func (s *Server) readFeedChunk(ctx context.Context, entries feedRange) (feedChun
 	s.config.Yield()
 	entries.lastHeight = min(entries.lastHeight, entries.from.Height)
 	encode := sync.OnceValues(func() (feedChunk, error) { return s.encodeFeedChunk(entries) })
-	if shared, exists, _ := s.feedChunks.PeekOrAdd(entries, encode); exists {
+	if shared, exists, _ := s.chunks.PeekOrAdd(entries, encode); exists {
 		encode = shared
 	}
 	chunk, err := encode()
 	if err != nil {
-		s.feedChunks.Remove(entries)
+		s.chunks.Remove(entries)
 	}
 	return chunk, err
 }
 
-func (s *Server) encodeFeedChunk(entries feedRange) (feedChunk, error) {
+func (s *feedServer) encodeFeedChunk(entries feedRange) (feedChunk, error) {
 	var buffer bytes.Buffer
 	for entry, err := range s.addBlockTimes(s.config.History.ScanForward(entries.selection, entries.from, entries.lastHeight)) {
 		if err != nil {

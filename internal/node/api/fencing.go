@@ -10,7 +10,7 @@ import (
 )
 
 // describeFencing adds the members and stakes to a copy of published, which other requests share.
-func (s *Server) describeFencing(published *apitypes.Fencing) *apitypes.Fencing {
+func (s *statusServer) describeFencing(published *apitypes.Fencing) *apitypes.Fencing {
 	if published == nil || published.Wait == nil {
 		return published
 	}

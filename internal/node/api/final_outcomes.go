@@ -22,7 +22,7 @@ type finalOutcomesInput struct {
 	Resumption
 }
 
-func (s *Server) streamFinalOutcomes(stream *eventStream, input *finalOutcomesInput) error {
+func (s *feedServer) streamFinalOutcomes(stream *eventStream, input *finalOutcomesInput) error {
 	// The start event tells the client where the stream begins, so the cursor needs no suffix.
 	registry := s.config.Ledger.Registry()
 	height, err := parseHeight("cursor", cmp.Or(input.LastEventID, input.Cursor), registry.Height)
@@ -45,7 +45,7 @@ func (s *Server) streamFinalOutcomes(stream *eventStream, input *finalOutcomesIn
 	return err
 }
 
-func (s *Server) sendBlockEvent(stream *eventStream, name string, height uint64) error {
+func (s *feedServer) sendBlockEvent(stream *eventStream, name string, height uint64) error {
 	at, err := s.readBlockTime(height)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (s *Server) sendBlockEvent(stream *eventStream, name string, height uint64)
 	return stream.sendEvent(name, strconv.FormatUint(height, 10), at)
 }
 
-func (s *Server) sendFinalOutcomes(stream *eventStream, payer string, height uint64) error {
+func (s *feedServer) sendFinalOutcomes(stream *eventStream, payer string, height uint64) error {
 	if err := s.checkUnsuspected(height); err != nil {
 		return err
 	}

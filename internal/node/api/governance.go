@@ -10,7 +10,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func (s *Server) listProposals(context.Context, *noInput) (*apitypes.ProposalList, error) {
+func (s *registryServer) listProposals(context.Context, *noInput) (*apitypes.ProposalList, error) {
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.ProposalList{
 		AtBlock: s.describeBlock(registry.Height, registry.Slot), TotalStake: s.formatAmount(registry.Set.TotalStake()),
@@ -26,7 +26,7 @@ type proposalPath struct {
 	Number uint64 `path:"proposal"`
 }
 
-func (s *Server) getProposal(_ context.Context, input *proposalPath) (*apitypes.ProposalDetail, error) {
+func (s *registryServer) getProposal(_ context.Context, input *proposalPath) (*apitypes.ProposalDetail, error) {
 	registry := s.config.Ledger.Registry()
 	record := registry.FindProposal(input.Number)
 	if record == nil {
@@ -53,7 +53,7 @@ func (s *Server) getProposal(_ context.Context, input *proposalPath) (*apitypes.
 	return detail, nil
 }
 
-func (s *Server) describeProposal(registry *ledger.Registry, record *ledger.ProposalRecord) apitypes.Proposal {
+func (s *registryServer) describeProposal(registry *ledger.Registry, record *ledger.ProposalRecord) apitypes.Proposal {
 	p := apitypes.DescribeProposal(&record.Proposal, s.config.Genesis.Decimals)
 	p.Number, p.Status, p.Reason = record.Number, string(record.Status), record.Failure.Reason()
 	p.Creator, p.ID, p.CreatedHeight, p.EndHeight = record.Creator, record.ID, record.CreatedHeight, record.EndHeight
@@ -85,7 +85,7 @@ func listMemberNames(registry *ledger.Registry, memberIndexes types.Bitmap) (nam
 	return names
 }
 
-func (s *Server) getProtocol(context.Context, *noInput) (*apitypes.Protocol, error) {
+func (s *registryServer) getProtocol(context.Context, *noInput) (*apitypes.Protocol, error) {
 	registry := s.config.Ledger.Registry()
 	protocol := &apitypes.Protocol{
 		AtBlock: s.describeBlock(registry.Height, registry.Slot), Version: registry.NextVersion(), NodeVersion: types.MaxProtocolVersion(),

@@ -15,7 +15,7 @@ type itemProofInput struct {
 	Indexes []uint32 `query:"indexes" required:"true" doc:"The index of each item in its block's outcome tree"`
 }
 
-func (s *Server) getItemProof(ctx context.Context, input *itemProofInput) (*output[[]byte], error) {
+func (s *blockServer) getItemProof(ctx context.Context, input *itemProofInput) (*output[[]byte], error) {
 	if len(input.Heights) != len(input.Indexes) {
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest,
 			"the request has %d heights and %d indexes, expected equal counts", len(input.Heights), len(input.Indexes))

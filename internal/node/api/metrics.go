@@ -26,7 +26,7 @@ type metrics struct {
 
 func newMetrics(s *Server) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{&statusServer{s}})
 	factory := promauto.With(registry)
 	newCounter := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
@@ -78,7 +78,7 @@ func MeasureCertificateValidity(config *tls.Config) float64 {
 }
 
 // statusCollector derives metrics from one status per scrape.
-type statusCollector struct{ server *Server }
+type statusCollector struct{ server *statusServer }
 
 // Describe sends nothing, which makes the collector unchecked: the node has no status yet at registration.
 func (statusCollector) Describe(chan<- *prometheus.Desc) {}

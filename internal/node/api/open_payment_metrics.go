@@ -6,7 +6,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func (s *Server) sendOpenPaymentMetrics(sink metricSink, self *types.NodeID) {
+func (s *statusServer) sendOpenPaymentMetrics(sink metricSink, self *types.NodeID) {
 	var ownMember string
 	if self != nil {
 		ownMember = s.config.Ledger.Registry().FindNodeMember(*self)

@@ -23,14 +23,14 @@ type openPaymentsInput struct {
 	Limit      int    `query:"limit" default:"1000" minimum:"1" maximum:"10000"`
 }
 
-func (s *Server) formatOpenPaymentCursor(cursor *ledger.OpenPaymentCursor) string {
+func (s *entryServer) formatOpenPaymentCursor(cursor *ledger.OpenPaymentCursor) string {
 	if cursor == nil {
 		return ""
 	}
 	return fmt.Sprintf(openPaymentCursorFormat, cursor.Number, cursor.Priority, cursor.FirstHeight, cursor.FirstIndex) + s.cursorSuffix
 }
 
-func (s *Server) parseOpenPaymentQuery(input *openPaymentsInput) (query ledger.OpenPaymentQuery, err error) {
+func (s *entryServer) parseOpenPaymentQuery(input *openPaymentsInput) (query ledger.OpenPaymentQuery, err error) {
 	query = ledger.OpenPaymentQuery{IsIncoming: input.IsIncoming, Limit: input.Limit}
 	if err := query.Kind.UnmarshalText([]byte(input.Kind)); err != nil {
 		return query, newInvalidRequest("%v", err)
@@ -46,7 +46,7 @@ func (s *Server) parseOpenPaymentQuery(input *openPaymentsInput) (query ledger.O
 	return query, err
 }
 
-func (s *Server) listOpenPayments(ctx context.Context, input *openPaymentsInput) (*apitypes.OpenPaymentList, error) {
+func (s *entryServer) listOpenPayments(ctx context.Context, input *openPaymentsInput) (*apitypes.OpenPaymentList, error) {
 	query, err := s.parseOpenPaymentQuery(input)
 	if err != nil {
 		return nil, err

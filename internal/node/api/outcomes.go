@@ -14,7 +14,7 @@ import (
 const maxLookupCommas = apitypes.MaxIDsPerLookup * (types.MaxIDBytes + 2)
 
 // lookUp is Ingress.Lookup for a member that exists, with the disputed answers marked.
-func (s *Server) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]apitypes.Lookup, error) {
+func (s *outcomeServer) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]apitypes.Lookup, error) {
 	lookups, err := s.config.Ingress.Lookup(ctx, query)
 	if err != nil {
 		return nil, err
@@ -33,7 +33,7 @@ func (s *Server) lookUp(ctx context.Context, query *apitypes.LookupRequest) ([]a
 	return lookups, nil
 }
 
-func (s *Server) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {
+func (s *outcomeServer) lookUpOutcomes(r *http.Request, query *apitypes.LookupRequest) (*apitypes.LookupResponse, error) {
 	lookups, err := s.lookUp(r.Context(), query)
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ type outcomeInput struct {
 	Expiry time.Time `query:"expiry" doc:"The latest expiry with which the caller has signed the ID"`
 }
 
-func (s *Server) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes.Lookup, error) {
+func (s *outcomeServer) getOutcome(ctx context.Context, input *outcomeInput) (*apitypes.Lookup, error) {
 	lookups, err := s.lookUp(ctx, &apitypes.LookupRequest{Member: input.Member, IDs: []string{input.ID}, Expiry: input.Expiry})
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ type FromEraQuery struct {
 	FromEra uint64 `query:"from_era" doc:"The era of the verifier's checkpoint. With the default, the genesis file suffices."`
 }
 
-func (s *Server) listSteps(ctx context.Context, input *FromEraQuery) (*apitypes.StepList, error) {
+func (s *blockServer) listSteps(ctx context.Context, input *FromEraQuery) (*apitypes.StepList, error) {
 	if err := s.reserveProof(ctx, input.FromEra); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ type chainProofInput struct {
 	FromEraQuery
 }
 
-func (s *Server) getChainProof(ctx context.Context, input *chainProofInput) (*apitypes.ChainProof, error) {
+func (s *blockServer) getChainProof(ctx context.Context, input *chainProofInput) (*apitypes.ChainProof, error) {
 	finality, err := s.getFinality(ctx, &input.HeightPath)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-func (s *Server) describeMember(registry *ledger.Registry, member *ledger.Member) apitypes.Member {
+func (s *registryServer) describeMember(registry *ledger.Registry, member *ledger.Member) apitypes.Member {
 	limits := apitypes.DescribeKeyLimits(member.KeyLimits, s.config.Genesis.Decimals)
 	for index := range limits {
 		if limit := &member.KeyLimits[index]; limit.MaxPerDay != 0 {
@@ -22,7 +22,7 @@ func (s *Server) describeMember(registry *ledger.Registry, member *ledger.Member
 	}
 }
 
-func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, error) {
+func (s *registryServer) listMembers(context.Context, *noInput) (*apitypes.MemberList, error) {
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.MemberList{AtBlock: s.describeBlock(registry.Height, registry.Slot)}
 	for index := range registry.Members {
@@ -31,7 +31,7 @@ func (s *Server) listMembers(context.Context, *noInput) (*apitypes.MemberList, e
 	return list, nil
 }
 
-func (s *Server) getRegistry(ctx context.Context, _ *noInput) (*apitypes.RegistryProof, error) {
+func (s *registryServer) getRegistry(ctx context.Context, _ *noInput) (*apitypes.RegistryProof, error) {
 	proof := s.config.Ledger.GetRegistryProof()
 	if proof == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "the node can prove the registry after its next block")
@@ -63,7 +63,7 @@ func checkMember(registry *ledger.Registry, name string) error {
 	return nil
 }
 
-func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.MemberDetail, error) {
+func (s *registryServer) getMember(_ context.Context, input *MemberPath) (*apitypes.MemberDetail, error) {
 	registry := s.config.Ledger.Registry()
 	member := registry.FindMember(input.Member)
 	if member == nil {
@@ -75,7 +75,7 @@ func (s *Server) getMember(_ context.Context, input *MemberPath) (*apitypes.Memb
 	}, nil
 }
 
-func (s *Server) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {
+func (s *registryServer) listObservers(context.Context, *noInput) (*apitypes.ObserverList, error) {
 	registry := s.config.Ledger.Registry()
 	list := &apitypes.ObserverList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Observers: []apitypes.Observer{}}
 	for _, observer := range registry.Observers {

@@ -21,7 +21,7 @@ type rewardListInput struct {
 	Limit     int    `query:"limit" default:"10" minimum:"1" maximum:"64" doc:"The number of reward intervals"`
 }
 
-func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apitypes.RewardList, error) {
+func (s *registryServer) listRewards(ctx context.Context, input *rewardListInput) (*apitypes.RewardList, error) {
 	registry := s.config.Ledger.Registry()
 	validator, interval := registry.FindValidator(types.NodeID(input.Validator)), registry.Parameters.RewardIntervalBlocks
 	if validator == nil {
@@ -64,7 +64,7 @@ func (s *Server) listRewards(ctx context.Context, input *rewardListInput) (*apit
 
 // findLastRewardHeight returns the first height from lastVoteHeight on that paid rewards. If history
 // does not show one through maxHeight, it returns maxHeight.
-func (s *Server) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
+func (s *registryServer) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
 	entryCount := 0
 	start := history.Position{Height: lastVoteHeight}
 	for entry, err := range s.config.History.ScanForward(treasuryEntries, start, maxHeight) {
@@ -80,7 +80,7 @@ func (s *Server) findLastRewardHeight(lastVoteHeight, maxHeight uint64) uint64 {
 
 // findRewardHeight returns the highest height through lastHeight that paid rewards, but at
 // least firstHeight. It reads history, because a proposal may have changed the interval.
-func (s *Server) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error) {
+func (s *registryServer) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error) {
 	for ; lastHeight > firstHeight; lastHeight-- {
 		latest := types.Entry{Height: firstHeight}
 		// Rewards are the last entries of a block, so one entry decides for its block.
@@ -99,7 +99,7 @@ func (s *Server) findRewardHeight(firstHeight, lastHeight uint64) (uint64, error
 }
 
 // appendReward appends the reward that the block at height paid for validator, if any.
-func (s *Server) appendReward(entries []apitypes.Entry, validator *ledger.Validator, height uint64) ([]apitypes.Entry, error) {
+func (s *registryServer) appendReward(entries []apitypes.Entry, validator *ledger.Validator, height uint64) ([]apitypes.Entry, error) {
 	summary, err := s.config.History.ReadSummary(height)
 	if err != nil {
 		return entries, err

@@ -9,9 +9,6 @@ import (
 	"runtime"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
-
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/base/recentset"
 	"marlowe.example/marrow/internal/ledger"
@@ -51,7 +48,7 @@ type Config struct {
 	Explorer http.Handler
 }
 
-// Server is the API of one node.
+// Server is the API of one node. It has what all routes share, and routes.go the types with their handlers.
 type Server struct {
 	*Front
 	config      Config
@@ -65,8 +62,6 @@ type Server struct {
 	refusals      refusalMonitor
 	refusedBodies *recentset.Set
 	readWorkers   *limiter.Limiter
-	feedWriters   *semaphore.Weighted
-	feedChunks    *lru.Cache[feedRange, func() (feedChunk, error)]
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 }
@@ -83,7 +78,6 @@ func New(config Config) (*Server, error) {
 		config: config, genesisHash: config.Genesis.Hash(),
 		refusedBodies: recentset.New(refusalSlotCount),
 		cursorSuffix:  apitypes.FormatCursorSuffix(config.Genesis),
-		feedWriters:   semaphore.NewWeighted(int64(feedWritersPerCore * runtime.GOMAXPROCS(0))),
 		readWorkers:   limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
 		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
@@ -93,7 +87,6 @@ func New(config Config) (*Server, error) {
 		MaxConnections: config.MaxConnections, MaxMemoryBytes: config.MaxMemoryBytes, ReportProblem: s.reportProblem,
 	})
 	s.metrics, s.policies = newMetrics(s), s.newPolicies()
-	s.feedChunks, _ = lru.New[feedRange, func() (feedChunk, error)](maxFeedChunks) // Only a size below 1 fails.
 	s.registerRoutes()
 	return s, nil
 }

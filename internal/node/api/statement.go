@@ -63,11 +63,11 @@ type memberStatementInput struct {
 	StatementRange
 }
 
-func (s *Server) streamAccountStatement(stream *eventStream, input *accountStatementInput) error {
+func (s *balanceServer) streamAccountStatement(stream *eventStream, input *accountStatementInput) error {
 	return s.streamStatement(stream, types.SelectAccount(types.Account(input.AccountPath)), input.StatementRange)
 }
 
-func (s *Server) streamMemberStatement(stream *eventStream, input *memberStatementInput) error {
+func (s *balanceServer) streamMemberStatement(stream *eventStream, input *memberStatementInput) error {
 	return s.streamStatement(stream, types.SelectMember(input.Member), input.StatementRange)
 }
 
@@ -99,7 +99,7 @@ type statementBounds struct {
 const firstExclusiveStartVersion = 4
 
 // checkAfterPredecessor refuses a range of which a part precedes a successor network, which has no earlier entries or balances.
-func (s *Server) checkAfterPredecessor(times TimeRange) error {
+func (s *balanceServer) checkAfterPredecessor(times TimeRange) error {
 	genesis := s.config.Genesis
 	start := genesis.Time
 	if genesis.Version < firstExclusiveStartVersion {
@@ -112,7 +112,7 @@ func (s *Server) checkAfterPredecessor(times TimeRange) error {
 	return nil
 }
 
-func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) (bounds statementBounds, err error) {
+func (s *balanceServer) findStatementBounds(ctx context.Context, input StatementRange) (bounds statementBounds, err error) {
 	registry, cursor := s.config.Ledger.Registry(), cmp.Or(input.LastEventID, input.Cursor)
 	bounds.tip, bounds.isResumed = s.describeBlock(registry.Height, registry.Slot), cursor != ""
 	if err := s.waitForHeight(ctx, registry.Height); err != nil {
@@ -137,7 +137,7 @@ func (s *Server) findStatementBounds(ctx context.Context, input StatementRange) 
 	return bounds, err
 }
 
-func (s *Server) streamStatement(stream *eventStream, selector types.AccountSelector, input StatementRange) error {
+func (s *balanceServer) streamStatement(stream *eventStream, selector types.AccountSelector, input StatementRange) error {
 	if input.Format == "csv" {
 		stream.format = csvFormat
 	}
@@ -189,7 +189,7 @@ func (s *Server) streamStatement(stream *eventStream, selector types.AccountSele
 	return stream.sendEvent(apitypes.EventClosing, "", closing)
 }
 
-func (s *Server) sendOpening(stream *eventStream, selector types.AccountSelector, height, balance uint64) error {
+func (s *balanceServer) sendOpening(stream *eventStream, selector types.AccountSelector, height, balance uint64) error {
 	opening := apitypes.StatementOpening{OpeningHeight: height, OpeningBalance: s.formatAmount(balance), IsDisputed: s.isDisputed(height)}
 	if selector.IsWildcard {
 		opening.Member = selector.Member

@@ -13,7 +13,7 @@ import (
 type entrySequence = iter.Seq2[types.Entry, error]
 
 // scanStatement yields the entries of selector in that order. from must not be inside a group.
-func (s *Server) scanStatement(selector types.AccountSelector, from history.Position, lastHeight uint64) entrySequence {
+func (s *balanceServer) scanStatement(selector types.AccountSelector, from history.Position, lastHeight uint64) entrySequence {
 	isDeferred := func(entry *types.Entry) bool { return entry.IsGrouped && selector.IsDebited(entry.From, entry.To) }
 	return func(yield func(types.Entry, error) bool) {
 		// A second scan of the group replaces a buffer, which its details could fill with gigabytes.
@@ -46,7 +46,7 @@ func (s *Server) scanStatement(selector types.AccountSelector, from history.Posi
 
 // findStatementStart returns from, unless the entry before it is in a group of selector. It then returns the start of
 // that block, and the position of that entry, through which the statement has been sent.
-func (s *Server) findStatementStart(selector types.AccountSelector, from history.Position) (start, lastSent history.Position, _ error) {
+func (s *balanceServer) findStatementStart(selector types.AccountSelector, from history.Position) (start, lastSent history.Position, _ error) {
 	if from.Index == 0 {
 		return from, lastSent, nil
 	}

@@ -93,7 +93,7 @@ func decodeSubmission(body []byte) (request apitypes.SubmitRequest, base64Errors
 	return request, base64Errors, nil
 }
 
-func (s *Server) submitTransactions(r *http.Request, body []byte) (any, error) {
+func (s *outcomeServer) submitTransactions(r *http.Request, body []byte) (any, error) {
 	request, base64Errors, err := decodeSubmission(body)
 	if releaseBodyBuffer(body); err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func (s *Server) describeValidators(indexes []types.NodeID) (missing []apitypes.
 	return missing
 }
 
-func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorList, error) {
+func (s *registryServer) listValidators(context.Context, *noInput) (*apitypes.ValidatorList, error) {
 	registry := s.config.Ledger.Registry()
 	participation, missing := s.measureParticipation(registry), types.NewBitmap(s.config.Node.GetStatus().MissingIndexes...)
 	list := &apitypes.ValidatorList{AtBlock: s.describeBlock(registry.Height, registry.Slot), Era: registry.Set.Era(), TotalStake: s.formatAmount(registry.Set.TotalStake())}
@@ -68,7 +68,7 @@ func (s *Server) listValidators(context.Context, *noInput) (*apitypes.ValidatorL
 }
 
 // measureParticipation returns, by validator index, the share of the recent stored blocks that record its vote.
-func (s *Server) measureParticipation(registry *ledger.Registry) []float64 {
+func (s *registryServer) measureParticipation(registry *ledger.Registry) []float64 {
 	shares, blockCount := make([]float64, len(registry.Validators)), 0.0
 	for age := range min(registry.Height, participationWindowBlocks) {
 		votes, err := s.config.Store.ReadVotes(registry.Height - age)

@@ -28,7 +28,7 @@ func formatVoteCursor(node types.NodeID, offset uint64, votes *types.Aggregate) 
 }
 
 // resolveVoteCursor returns the log offset after cursor, or 0 if the cursor is not of this log.
-func (s *Server) resolveVoteCursor(node types.NodeID, cursor string) (uint64, error) {
+func (s *feedServer) resolveVoteCursor(node types.NodeID, cursor string) (uint64, error) {
 	if cursor == apitypes.CursorLatest {
 		_, end, err := s.config.Votes.ReadVotes(math.MaxUint64, 0)
 		return end, err
@@ -45,7 +45,7 @@ func (s *Server) resolveVoteCursor(node types.NodeID, cursor string) (uint64, er
 	return votes[0].Cursor, nil
 }
 
-func (s *Server) streamVotes(stream *eventStream, input *voteStreamInput) error {
+func (s *feedServer) streamVotes(stream *eventStream, input *voteStreamInput) error {
 	node := *cmp.Or(s.config.Node.GetStatus().NodeID, new(types.NodeID))
 	offset, err := s.resolveVoteCursor(node, cmp.Or(input.LastEventID, input.Cursor))
 	if err != nil {
