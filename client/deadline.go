@@ -16,12 +16,8 @@ func (c *Client) SelectDeadline(ctx context.Context, duration time.Duration) (ty
 	var blockTime time.Time
 	err := c.retry(ctx, func(current *attempt) error {
 		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
-		if err != nil || time.Until(status.Finalized.BlockTime) <= 0 {
-			return err
-		}
-		header, err := c.fetchFinalHeader(ctx, current, status.Finalized.Height)
 		if err == nil {
-			blockTime = c.config.Genesis.SlotEnd(header.Slot)
+			blockTime, err = c.verifyLeadingBlockTime(ctx, current, status, 0)
 		}
 		return err
 	})

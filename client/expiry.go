@@ -64,14 +64,24 @@ func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time
 			}
 			err = apitypes.CheckClientVersion(types.MaxProtocolVersion(), status.MinClientVersion)
 		}
-		if err != nil || time.Until(status.Finalized.BlockTime) <= maxBlockTimeError {
-			return err
-		}
-		header, err := c.fetchFinalHeader(ctx, current, status.Finalized.Height)
 		if err == nil {
-			blockTime = c.config.Genesis.SlotEnd(header.Slot)
+			blockTime, err = c.verifyLeadingBlockTime(ctx, current, status, maxBlockTimeError)
 		}
 		return err
 	})
 	return blockTime, err
+}
+
+// verifyLeadingBlockTime returns the proven time of the block in status, or zero if its claimed time is at most maxLead ahead.
+func (c *Client) verifyLeadingBlockTime(
+	ctx context.Context, current *attempt, status *Status, maxLead time.Duration,
+) (time.Time, error) {
+	if time.Until(status.Finalized.BlockTime) <= maxLead {
+		return time.Time{}, nil
+	}
+	header, err := c.fetchFinalHeader(ctx, current, status.Finalized.Height)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return c.config.Genesis.SlotEnd(header.Slot), nil
 }
