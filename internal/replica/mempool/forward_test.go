@@ -108,7 +108,10 @@ func TestOperationThatMissesAFullBlockIsForwardedAgain(t *testing.T) {
 func TestBacklogOfOneMemberDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
-		checkBacklogDelaysNoOther(t, seed)
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			checkBacklogDelaysNoOther(t, seed)
+		})
 	}
 }
 

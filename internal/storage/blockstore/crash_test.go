@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -113,7 +114,18 @@ func TestOpenMakesRecoveredRecordsDurable(t *testing.T) {
 // Kusama: nodes voted although their state could not be written.
 func TestErrorAtEveryOperationLosesNothingAcknowledged(t *testing.T) {
 	t.Parallel()
-	for failingIndex := 0; ; failingIndex++ {
+	const shardCount = 4
+	for shard := range shardCount {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			t.Parallel()
+			checkErrorsAtOperations(t, shard, shardCount)
+		})
+	}
+}
+
+// checkErrorsAtOperations fails each stride-th operation from firstIndex on, each in its own run of the workload.
+func checkErrorsAtOperations(t *testing.T, firstIndex, stride int) {
+	for failingIndex := firstIndex; ; failingIndex += stride {
 		var w workload
 		var failed *errorfs.Op
 		injected := []error{syscall.EIO, syscall.ENOSPC, syscall.EMFILE}[failingIndex%3]

@@ -46,6 +46,7 @@ func TestDamagedFinalityRecordOfTipIsRewritten(t *testing.T) {
 }
 
 func TestCheckTipFindsDamageThatLowersTheTip(t *testing.T) {
+	t.Parallel()
 	s, fs := newExtendedStore(t, 2)
 	last := s.pendingEntries[newHeightKey(2)].finality
 	path := s.getPath(last.file)

@@ -25,15 +25,18 @@ func (c *cluster) floodNode(id int, key types.NodeID, clients ...string) {
 }
 
 func TestHalvesMeetDespiteAFloodAtEveryNode(t *testing.T) {
+	t.Parallel()
 	t.Run("with copies", func(t *testing.T) { testHalvesBehindFloods(t, nil) })
 	// The copies that precede an answer must not be all that brings the halves together.
 	t.Run("without copies", func(t *testing.T) { testHalvesBehindFloods(t, filterStrayVotes) })
 }
 
 func testHalvesBehindFloods(t *testing.T, filterDuringSubmission func(*looptest.Message) bool) {
+	t.Parallel()
 	const offender = 15
 	for _, fault := range []string{"none", "power loss", "lost messages"} {
 		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
 			c := newCluster(t, 16)
 			for id := range c.nodes {
 				c.floodNode(id, offender, "a", "b", "c", "d", "e")
