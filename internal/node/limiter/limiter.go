@@ -56,11 +56,3 @@ func (l *Limiter) AcquireWithin(ctx context.Context, timeout time.Duration) erro
 
 // Release returns a permit.
 func (l *Limiter) Release() { l.permits.Release(1) }
-
-// CheckQueue returns the problem overloaded if the queue is full.
-func (l *Limiter) CheckQueue() error {
-	if l.queuedCount.Load() >= max(l.maxQueued, 1) {
-		return l.overloaded
-	}
-	return nil
-}

@@ -23,12 +23,11 @@ func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
 		}
 		assertNext("", 0)
 		assertNext(client.CodeOverloaded, 0)
-		results <- l.CheckQueue()
-		assertNext(client.CodeOverloaded, 0)
 		l.Release()
 		assertNext("", 0)
 		assertNext(client.CodeOverloaded, time.Second)
-		results <- l.CheckQueue()
-		assertNext("", time.Second)
+		// The queue is empty again, so a further request waits instead of being refused at once.
+		results <- l.Acquire(t.Context())
+		assertNext(client.CodeOverloaded, 2*time.Second)
 	})
 }

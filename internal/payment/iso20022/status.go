@@ -21,8 +21,6 @@ const (
 const (
 	// ReasonTooLate says that an instant payment arrived after its deadline.
 	ReasonTooLate = "AB06"
-	// ReasonAnswerTooLate says that the payee's answer arrived after the deadline.
-	ReasonAnswerTooLate = "TM01"
 	// ReasonNotReceived says that a request refers to an unknown payment.
 	ReasonNotReceived = "AG09"
 	// ReasonNotSpecified is the code of a bank that gives no reason.

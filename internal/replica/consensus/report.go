@@ -61,9 +61,6 @@ func (e *Engine) BuildReport() Report {
 	return report
 }
 
-// GetHighestRound returns the highest target round of a certificate or permit(J) that the process holds.
-func (e *Engine) GetHighestRound() uint64 { return e.status.GetHighestRound() }
-
 func (e *Engine) describeStoredHeight() string {
 	return fmt.Sprintf("recovery needs block %d, which this node's checkpoint or stored proofs show to be final; the node has height %d, and its peers claim %d",
 		e.durable.getStoredHeight(), e.status.GetHeight(), e.Peers.Claims.FindMaxHeight())

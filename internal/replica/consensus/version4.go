@@ -58,9 +58,6 @@ func (e *Engine) advanceVersion4Tip() {
 	}
 }
 
-// HasCurrentState reports whether the process claims current state under the rules of version 4.
-func (e *Engine) HasCurrentState() bool { return e.version4 != nil && e.version4.HasCurrentState() }
-
 // version4Engine implements recovery.Engine.
 type version4Engine struct{ *Engine }
 

@@ -15,8 +15,6 @@ type Instance struct {
 	Height uint64
 	// HasStated says that Role and Height have arrived, and HasAnswered that the instance has answered a probe.
 	HasStated, HasAnswered bool
-	// IsSilent says that its answer to a probe is long overdue.
-	IsSilent bool
 }
 
 // Listener takes part in the choice among a key's instances (rule 14).
@@ -53,7 +51,7 @@ func (p *Pairs) SortInstances(node types.NodeID) {
 func (p *Pairs) describeInstance(source *Record) Instance {
 	return Instance{
 		Peer: source.Peer, Role: source.Role, Height: source.height,
-		HasStated: source.HeardAt != 0, HasAnswered: source.ConfirmedAt != 0, IsSilent: p.table.Probes.isInstanceSilent(source),
+		HasStated: source.HeardAt != 0, HasAnswered: source.ConfirmedAt != 0,
 	}
 }
 

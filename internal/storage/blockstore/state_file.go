@@ -113,13 +113,6 @@ func (f *StateFile) writeRecord(record []byte) (err error) {
 	return f.log.Sync()
 }
 
-// GetSequence returns a number that each Save increases.
-func (f *StateFile) GetSequence() uint64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.sequence
-}
-
 // Close closes the file. Later calls of Save fail.
 func (f *StateFile) Close() error {
 	f.mutex.Lock()

@@ -106,12 +106,8 @@ func readRecord(file io.ReaderAt, location Location, buffer []byte) ([]byte, err
 	return record, nil
 }
 
-// Read returns the payload at location in file, or ErrDamaged, or an I/O error.
-func Read(file io.ReaderAt, location Location) ([]byte, error) {
-	return ReadWithBuffer(file, location, new([]byte))
-}
-
-// ReadWithBuffer is like Read, but the payload aliases *buffer, which it overwrites and grows as needed.
+// ReadWithBuffer returns the payload at location in file, or ErrDamaged, or an I/O error.
+// The payload aliases *buffer, which it overwrites and grows as needed.
 func ReadWithBuffer(file io.ReaderAt, location Location, buffer *[]byte) ([]byte, error) {
 	record, err := readRecord(file, location, *buffer)
 	if err != nil {

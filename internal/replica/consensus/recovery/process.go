@@ -110,9 +110,6 @@ func (p *Process) setCurrent(isCurrent bool) {
 	p.Context.RunOrFail(loop.LaneDisk, func() error { return p.Signer.SetActive(isCurrent) }, nil)
 }
 
-// HasCurrentState reports whether the process's replies claim current state.
-func (p *Process) HasCurrentState() bool { return p.isCurrent }
-
 // MustSkip reports whether the process may neither propose nor approve in view (rule V3).
 func (p *Process) MustSkip(view types.View) bool { return p.recovery.MustSkip(view) }
 
