@@ -41,6 +41,8 @@ type DigestStore struct {
 	haltRecord   []byte
 	// lateWritesEndAt is when the last write of OutageDelaysWrites has been applied.
 	lateWritesEndAt time.Duration
+	// emptiedAt is the time of the last emptyStore.
+	emptiedAt time.Duration
 }
 
 func newDigestStore(isPersistent bool) *DigestStore {
@@ -85,6 +87,15 @@ func (h *Host) recordStoreFault() {
 	for _, other := range h.cluster.listHosts(func(other *Host) bool { return other.getStore() == h.getStore() }) {
 		other.recordIncarnationFault()
 	}
+}
+
+// emptyStore deletes all digests of the best store of h.
+func (h *Host) emptyStore() {
+	store := h.getStore()
+	h.cluster.recordEvent("store_emptied", h)
+	clear(store.digests)
+	store.emptiedAt = h.cluster.Elapsed()
+	h.recordStoreFault()
 }
 
 // TakeStoreBackup returns a function that rolls the best store of h back to its present digests.
@@ -134,7 +145,6 @@ func (c storeClient) SwapDigest(incarnation types.IncarnationID, expected, next 
 	if !c.process.allowEffect(Effect{IsSync: true}) {
 		return errCrashed
 	}
-	swap := func() { _ = c.swapDigest(incarnation, expected, next) } // The caller never sees the result.
 	switch cluster := c.process.cluster; c.Outage {
 	case OutageNone:
 		err := c.swapDigest(incarnation, expected, next)
@@ -143,10 +153,17 @@ func (c storeClient) SwapDigest(incarnation types.IncarnationID, expected, next 
 		}
 		return err
 	case OutageLosesReplies:
-		swap()
+		_ = c.swapDigest(incarnation, expected, next) // The caller never sees the result.
 	case OutageDelaysWrites:
 		c.lateWritesEndAt = cluster.Elapsed() + maxLateWriteDelay
-		cluster.Schedule(cluster.drawDuration(maxLateWriteDelay), swap)
+		sentAt := cluster.Elapsed()
+		cluster.Schedule(cluster.drawDuration(maxLateWriteDelay), func() {
+			// The first write of an entry can follow the loss of its later digests. That looks like a restored disk.
+			if h := c.process.host; c.swapDigest(incarnation, expected, next) == nil && c.emptiedAt > sentAt {
+				cluster.recordEvent("outdated_entry", h)
+				h.hasOutdatedEntry, h.mayShowRollback = true, true
+			}
+		})
 	case OutageRefuses:
 	}
 	return c.checkOutage()

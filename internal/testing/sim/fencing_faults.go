@@ -54,9 +54,7 @@ func (s *scenario) failStores(h *Host) {
 			s.recordEvent("store_slow", h, store.Delay)
 			s.scheduleRepair(func() { store.Delay = 0 })
 		case kind == 1:
-			s.recordEvent("store_emptied", h)
-			clear(store.digests)
-			h.recordStoreFault()
+			h.emptyStore()
 		default:
 			store.Outage = drawElement(s.random, OutageRefuses, OutageLosesReplies, OutageDelaysWrites)
 			s.recordEvent("store_down", h, store.Outage)

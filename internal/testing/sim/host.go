@@ -47,7 +47,9 @@ type Host struct {
 	isRolledBack bool
 	// mayShowRollback holds until the process has also had time to delete its record of that.
 	mayShowRollback bool
-	restoreCount    int
+	// hasOutdatedEntry says that a late write has put an old digest into the emptied store.
+	hasOutdatedEntry bool
+	restoreCount     int
 	// incarnation is the last one that a process has had, since incarnationAt on the clock of livenessMonitor.
 	// mayLoseIncarnation says that a fault can have ended it.
 	// swappedIncarnation has made the last swap since that fault.

@@ -104,7 +104,8 @@ func (p *process) openReplica() {
 	}
 	p.replica.Syncer.SnapshotIntervalBlocks = c.config.SnapshotIntervalBlocks
 	_, err = disk.Stat(disk.PathJoin(directory, replica.WatermarksFile+signer.RollbackMarkerSuffix))
-	if err == nil && h.restoreCount == 0 && h.isCorrect() && !h.sharesStore() && !c.untrustedKeys.Has(h.Node) {
+	mayHaveMarker := h.restoreCount > 0 || h.hasOutdatedEntry || h.sharesStore() || c.untrustedKeys.Has(h.Node)
+	if err == nil && h.isCorrect() && !mayHaveMarker {
 		c.reportViolation(PropertyLiveness, "%v has recorded a rollback of an intact disk", h)
 	}
 	p.observeIncarnation()
