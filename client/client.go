@@ -94,6 +94,7 @@ type Client struct {
 	// preferredIndex is the index of the endpoint that calls try first.
 	preferredIndex    atomic.Int32
 	failbackCheckedAt atomic.Pointer[time.Time]
+	outage            outageMonitor
 	// Reads succeed while submissions are refused, so they have their own throttle.
 	readThrottle    *throttle.Throttle
 	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]

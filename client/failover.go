@@ -107,7 +107,8 @@ func (c *Client) retryWithThrottle(
 	var inheritedErr error
 	var wasRefused, wasAdmitted bool
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
-		current := attempt{endpoint: c.endpoints[index], requiresReady: nodeCount > 1 && failureCount < nodeCount, verifiedProofs: verifiedProofs}
+		current := attempt{endpoint: c.endpoints[index], verifiedProofs: verifiedProofs}
+		current.requiresReady = nodeCount > 1 && failureCount < nodeCount && !hasHappenedWithin(&c.outage.endedAt, readinessGracePeriod)
 		current.isFirstOnNode, current.followsOverload, current.followsAdmission = failureCount < nodeCount, wasRefused, wasAdmitted
 		current.startedAt = time.Now()
 		err := try(&current)
@@ -154,12 +155,15 @@ func (c *Client) retryWithThrottle(
 		// Once a call has met an overload, its other failures are likely to have the same cause.
 		wasAdmitted = errors.Is(err, ErrPending) || current.hasProgressed
 		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !wasAdmitted
-		if wasRefused || failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
-			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), wasRefused)
-			waitBackoff(ctx, retryDelay)
-		}
 		if wasRefused {
+			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), true)
+			waitBackoff(ctx, retryDelay)
 			retries.Wait(ctx, cost)
+		} else if failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
+			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), false)
+			if c.waitForRetry(ctx, retryDelay) {
+				index, refusalCount = int(c.preferredIndex.Load()), 0
+			}
 		}
 	}
 	if lastErr == nil {

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/apitypes"
+	"marlowe.example/marrow/internal/base/backoff"
+)
+
+const (
+	// Fewer calls than minPolledWaiters find a returning node as cheaply by their own retries.
+	minPolledWaiters   = 4
+	outagePollInterval = 60 * time.Millisecond
+	// Once another node serves, a first node that is still recovering has firstNodeGracePeriod. It is
+	// usually the member's own, which needs no other node to attest the IDs.
+	firstNodeGracePeriod = 400 * time.Millisecond
+	// For readinessGracePeriod after an outage no call requires a ready node, because all have an old last block.
+	readinessGracePeriod = 2 * time.Second
+)
+
+// outageMonitor replaces the retries of many calls by one poll of the nodes' status, while none of them serves.
+// The backlog then reaches one node, as soon as that serves. See journal/restart-of-all.md.
+type outageMonitor struct {
+	endedAt atomic.Pointer[time.Time]
+
+	mutex       sync.Mutex
+	waiterCount int
+	// cancelPoll is nil unless pollNodes runs.
+	cancelPoll context.CancelFunc
+	// ended is nil unless the last poll has found no node that serves. It is closed once one does.
+	ended chan struct{}
+}
+
+// waitForRetry sleeps for a random part of delay, or of maxBackoff in an outage. It reports whether an outage has ended meanwhile.
+func (c *Client) waitForRetry(ctx context.Context, delay time.Duration) (hasOutageEnded bool) {
+	monitor := &c.outage
+	monitor.mutex.Lock()
+	if monitor.waiterCount++; monitor.waiterCount >= minPolledWaiters && monitor.cancelPoll == nil {
+		var pollCtx context.Context
+		pollCtx, monitor.cancelPoll = context.WithCancel(context.Background())
+		go c.pollNodes(pollCtx)
+	}
+	ended := monitor.ended
+	monitor.mutex.Unlock()
+	defer func() {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		if monitor.waiterCount--; monitor.waiterCount == 0 && monitor.cancelPoll != nil {
+			monitor.cancelPoll()
+			monitor.ended = nil
+		}
+	}()
+	if ended != nil {
+		delay = maxBackoff
+	}
+	select {
+	case <-ended:
+		return true
+	case <-time.After(backoff.ApplyJitter(delay)):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// pollNodes runs until a node serves or ctx ends.
+func (c *Client) pollNodes(ctx context.Context) {
+	var graceEnd time.Time
+	for round, servingIndex := 0, -1; servingIndex < 0 && ctx.Err() == nil; round++ {
+		otherIndex := 0
+		if len(c.endpoints) > 1 {
+			otherIndex = 1 + round%min(len(c.endpoints)-1, maxCandidateNodes)
+		}
+		var isFirstRecovering bool
+		servingIndex, isFirstRecovering = c.findServingNode(ctx, otherIndex)
+		if servingIndex > 0 && isFirstRecovering && round > 0 {
+			if graceEnd.IsZero() {
+				graceEnd = time.Now().Add(firstNodeGracePeriod)
+			}
+			if time.Now().Before(graceEnd) {
+				servingIndex = -1
+			}
+		}
+		c.recordPoll(ctx, servingIndex)
+		waitBackoff(ctx, outagePollInterval)
+	}
+	c.outage.mutex.Lock()
+	defer c.outage.mutex.Unlock()
+	c.outage.cancelPoll()
+	c.outage.cancelPoll = nil
+}
+
+// recordPoll starts or ends the outage. servingIndex is -1 if no node serves.
+func (c *Client) recordPoll(ctx context.Context, servingIndex int) {
+	monitor := &c.outage
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	switch {
+	case ctx.Err() != nil:
+	case servingIndex < 0 && monitor.ended == nil:
+		monitor.ended = make(chan struct{})
+	case servingIndex >= 0 && monitor.ended != nil:
+		now := time.Now()
+		c.failbackCheckedAt.Store(&now)
+		c.preferredIndex.Store(int32(servingIndex))
+		monitor.endedAt.Store(&now)
+		close(monitor.ended)
+		monitor.ended = nil
+	}
+}
+
+// findServingNode returns 0 or otherIndex, in that order of preference, or -1 if neither node serves.
+func (c *Client) findServingNode(ctx context.Context, otherIndex int) (index int, isFirstRecovering bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	isOtherServing := make(chan bool, 1)
+	go func() {
+		isServing := false
+		if otherIndex > 0 {
+			isServing, _ = c.checkService(ctx, c.endpoints[otherIndex])
+		}
+		if isOtherServing <- isServing; isServing {
+			time.AfterFunc(outagePollInterval, cancel) // The first node's machine may be silent.
+		}
+	}()
+	isFirstServing, isFirstRecovering := c.checkService(ctx, c.endpoints[0])
+	switch {
+	case isFirstServing:
+		return 0, false
+	case <-isOtherServing:
+		return otherIndex, isFirstRecovering
+	}
+	return -1, isFirstRecovering
+}
+
+// checkService counts any answer but the state recovering as service, so that other failures keep their usual retries.
+func (c *Client) checkService(ctx context.Context, node *endpoint) (isServing, isRecovering bool) {
+	status, err := c.fetchStatus(ctx, node)
+	if err != nil {
+		return GetCode(err) != "" || errors.Is(err, ErrInvalidResponse), false
+	}
+	isRecovering = status.State == apitypes.StateRecovering && !status.IsReady
+	return !isRecovering, isRecovering
+}
