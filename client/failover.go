@@ -161,7 +161,7 @@ func (c *Client) retryWithThrottle(
 			retries.Wait(ctx, cost)
 		} else if failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), false)
-			if c.waitForRetry(ctx, retryDelay) {
+			if c.waitForRetry(ctx, retryDelay, startedAt) {
 				index, refusalCount = int(c.preferredIndex.Load()), 0
 			}
 		}
@@ -242,9 +242,12 @@ func computeBackoff(previous, elapsed time.Duration, isOverloaded bool) time.Dur
 }
 
 // waitBackoff sleeps for a random part of delay.
-func waitBackoff(ctx context.Context, delay time.Duration) {
+func waitBackoff(ctx context.Context, delay time.Duration) { sleepFor(ctx, backoff.ApplyJitter(delay)) }
+
+// sleepFor returns early if ctx ends.
+func sleepFor(ctx context.Context, duration time.Duration) {
 	select {
-	case <-time.After(backoff.ApplyJitter(delay)):
+	case <-time.After(duration):
 	case <-ctx.Done():
 	}
 }

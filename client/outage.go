@@ -18,6 +18,8 @@ const (
 	// Once another node serves, a first node that is still recovering has firstNodeGracePeriod. It is
 	// usually the member's own, which needs no other node to attest the IDs.
 	firstNodeGracePeriod = 400 * time.Millisecond
+	// The calls resume over resumeDuration in the order of their starts, because a node forwards in the order of arrival.
+	resumeDuration = 300 * time.Millisecond
 	// For readinessGracePeriod after an outage no call requires a ready node, because all have an old last block.
 	readinessGracePeriod = 2 * time.Second
 )
@@ -29,22 +31,28 @@ type outageMonitor struct {
 
 	mutex       sync.Mutex
 	waiterCount int
+	// oldestStart is that of the oldest call that has waited since waiterCount was 0.
+	oldestStart time.Time
 	// cancelPoll is nil unless pollNodes runs.
 	cancelPoll context.CancelFunc
 	// ended is nil unless the last poll has found no node that serves. It is closed once one does.
 	ended chan struct{}
 }
 
-// waitForRetry sleeps for a random part of delay, or of maxBackoff in an outage. It reports whether an outage has ended meanwhile.
-func (c *Client) waitForRetry(ctx context.Context, delay time.Duration) (hasOutageEnded bool) {
+// waitForRetry sleeps for a random part of delay, or of maxBackoff in an outage. It reports whether
+// an outage has ended meanwhile. startedAt is the start of the call.
+func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedAt time.Time) (hasOutageEnded bool) {
 	monitor := &c.outage
 	monitor.mutex.Lock()
+	if monitor.waiterCount == 0 || startedAt.Before(monitor.oldestStart) {
+		monitor.oldestStart = startedAt
+	}
 	if monitor.waiterCount++; monitor.waiterCount >= minPolledWaiters && monitor.cancelPoll == nil {
 		var pollCtx context.Context
 		pollCtx, monitor.cancelPoll = context.WithCancel(context.Background())
 		go c.pollNodes(pollCtx)
 	}
-	ended := monitor.ended
+	ended, oldestStart := monitor.ended, monitor.oldestStart
 	monitor.mutex.Unlock()
 	defer func() {
 		monitor.mutex.Lock()
@@ -59,6 +67,8 @@ func (c *Client) waitForRetry(ctx context.Context, delay time.Duration) (hasOuta
 	}
 	select {
 	case <-ended:
+		rank := float64(startedAt.Sub(oldestStart)) / float64(time.Since(oldestStart)+1)
+		sleepFor(ctx, time.Duration(rank*float64(resumeDuration)))
 		return true
 	case <-time.After(backoff.ApplyJitter(delay)):
 	case <-ctx.Done():
