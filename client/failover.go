@@ -114,7 +114,9 @@ func (c *Client) retryWithThrottle(
 		err := try(&current)
 		verifiedProofs = current.verifiedProofs
 		if err == nil {
-			retries.RecordSuccess()
+			if retries.RecordSuccess(); retryDelay > 0 {
+				c.recordService(ctx, current.index)
+			}
 			return nil
 		}
 		if wasRefused && GetCode(err) == CodeOverloaded {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// Fewer calls than minPolledWaiters find a returning node as cheaply by their own retries.
 	minPolledWaiters   = 4
 	outagePollInterval = 60 * time.Millisecond
+	// In an outage, each waiting call adds backoffPerWaiter to the backoff of all, up to maxOutageBackoff.
+	// Their remaining retries find a node whose status is unavailable or wrong.
+	backoffPerWaiter, maxOutageBackoff = 100 * time.Millisecond, 8 * time.Second
 	// Once another node serves, a first node that is still recovering has firstNodeGracePeriod. It is
 	// usually the member's own, which needs no other node to attest the IDs.
 	firstNodeGracePeriod = 400 * time.Millisecond
@@ -27,7 +31,8 @@ const (
 // outageMonitor replaces the retries of many calls by one poll of the nodes' status, while none of them serves.
 // The backlog then reaches one node, as soon as that serves. See journal/restart-of-all.md.
 type outageMonitor struct {
-	endedAt atomic.Pointer[time.Time]
+	endedAt           atomic.Pointer[time.Time]
+	isFirstRecovering atomic.Bool
 
 	mutex       sync.Mutex
 	waiterCount int
@@ -37,9 +42,11 @@ type outageMonitor struct {
 	cancelPoll context.CancelFunc
 	// ended is nil unless the last poll has found no node that serves. It is closed once one does.
 	ended chan struct{}
+	// graceEnd is zero until any node has served during the outage.
+	graceEnd time.Time
 }
 
-// waitForRetry sleeps for a random part of delay, or of maxBackoff in an outage. It reports whether
+// waitForRetry sleeps for a random part of delay, and longer in an outage. It reports whether
 // an outage has ended meanwhile. startedAt is the start of the call.
 func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedAt time.Time) (hasOutageEnded bool) {
 	monitor := &c.outage
@@ -52,7 +59,7 @@ func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedA
 		pollCtx, monitor.cancelPoll = context.WithCancel(context.Background())
 		go c.pollNodes(pollCtx)
 	}
-	ended, oldestStart := monitor.ended, monitor.oldestStart
+	ended, oldestStart, waiterCount := monitor.ended, monitor.oldestStart, monitor.waiterCount
 	monitor.mutex.Unlock()
 	defer func() {
 		monitor.mutex.Lock()
@@ -62,15 +69,15 @@ func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedA
 			monitor.ended = nil
 		}
 	}()
-	if ended != nil {
-		delay = maxBackoff
+	if delay = backoff.ApplyJitter(delay); ended != nil {
+		delay += rand.N(min(time.Duration(waiterCount)*backoffPerWaiter, maxOutageBackoff))
 	}
 	select {
 	case <-ended:
 		rank := float64(startedAt.Sub(oldestStart)) / float64(time.Since(oldestStart)+1)
 		sleepFor(ctx, time.Duration(rank*float64(resumeDuration)))
 		return true
-	case <-time.After(backoff.ApplyJitter(delay)):
+	case <-time.After(delay):
 	case <-ctx.Done():
 	}
 	return false
@@ -78,48 +85,46 @@ func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedA
 
 // pollNodes runs until a node serves or ctx ends.
 func (c *Client) pollNodes(ctx context.Context) {
-	var graceEnd time.Time
-	for round, servingIndex := 0, -1; servingIndex < 0 && ctx.Err() == nil; round++ {
+	monitor := &c.outage
+	for round, isOutage := 0, true; isOutage && ctx.Err() == nil; round++ {
 		otherIndex := 0
 		if len(c.endpoints) > 1 {
-			otherIndex = 1 + round%min(len(c.endpoints)-1, maxCandidateNodes)
+			otherIndex = 1 + round%(len(c.endpoints)-1)
 		}
-		var isFirstRecovering bool
-		servingIndex, isFirstRecovering = c.findServingNode(ctx, otherIndex)
-		if servingIndex > 0 && isFirstRecovering && round > 0 {
-			if graceEnd.IsZero() {
-				graceEnd = time.Now().Add(firstNodeGracePeriod)
-			}
-			if time.Now().Before(graceEnd) {
-				servingIndex = -1
-			}
-		}
-		c.recordPoll(ctx, servingIndex)
+		servingIndex, isFirstRecovering := c.findServingNode(ctx, otherIndex)
+		monitor.isFirstRecovering.Store(isFirstRecovering)
+		isOutage = c.recordService(ctx, servingIndex)
 		waitBackoff(ctx, outagePollInterval)
 	}
-	c.outage.mutex.Lock()
-	defer c.outage.mutex.Unlock()
-	c.outage.cancelPoll()
-	c.outage.cancelPoll = nil
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	monitor.cancelPoll()
+	monitor.cancelPoll = nil
 }
 
-// recordPoll starts or ends the outage. servingIndex is -1 if no node serves.
-func (c *Client) recordPoll(ctx context.Context, servingIndex int) {
-	monitor := &c.outage
+// recordService starts or ends the outage, after a poll or the success of a retry. servingIndex is -1 if no node serves.
+func (c *Client) recordService(ctx context.Context, servingIndex int) (isOutage bool) {
+	monitor, now := &c.outage, time.Now()
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
 	switch {
 	case ctx.Err() != nil:
 	case servingIndex < 0 && monitor.ended == nil:
-		monitor.ended = make(chan struct{})
-	case servingIndex >= 0 && monitor.ended != nil:
-		now := time.Now()
-		c.failbackCheckedAt.Store(&now)
-		c.preferredIndex.Store(int32(servingIndex))
-		monitor.endedAt.Store(&now)
-		close(monitor.ended)
-		monitor.ended = nil
+		monitor.ended, monitor.graceEnd = make(chan struct{}), time.Time{}
+	case servingIndex < 0 || monitor.ended == nil:
+	default:
+		if monitor.graceEnd.IsZero() {
+			monitor.graceEnd = now.Add(firstNodeGracePeriod)
+		}
+		if servingIndex == 0 || !monitor.isFirstRecovering.Load() || now.After(monitor.graceEnd) {
+			c.failbackCheckedAt.Store(&now)
+			c.preferredIndex.Store(int32(servingIndex))
+			monitor.endedAt.Store(&now)
+			close(monitor.ended)
+			monitor.ended = nil
+		}
 	}
+	return monitor.ended != nil
 }
 
 // findServingNode returns 0 or otherIndex, in that order of preference, or -1 if neither node serves.

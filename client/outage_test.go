@@ -79,8 +79,8 @@ func TestBacklogOfAnOutageReachesOneNodeAtOnce(t *testing.T) {
 				if delay := time.Since(outageEnd); delay > test.maxDelay {
 					t.Errorf("the last call ended %v after the outage, expected at most %v", delay, test.maxDelay)
 				}
-				if count := attemptCount.Load(); count > 35*callCount {
-					t.Errorf("%d calls made %d attempts, expected at most 35 each", callCount, count)
+				if count := attemptCount.Load(); count > 15*callCount {
+					t.Errorf("%d calls made %d attempts, expected at most 15 each", callCount, count)
 				}
 				if count := firstNodeCount.Load(); (count > callCount/2) != test.expectsFirstNode {
 					t.Errorf("%d of %d calls ended at the first node, and expectsFirstNode is %t", count, callCount, test.expectsFirstNode)
