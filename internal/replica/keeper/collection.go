@@ -88,7 +88,8 @@ func (c *collection) hasEnough(states ...sourceState) bool {
 		c.countSources(ledger.ScopeAllMembers, states...) >= c.majority
 }
 
-// querySources asks usable keepers until the timely ones suffice. If those cannot, it asks all others too.
+// querySources asks usable keepers until the timely ones suffice. If those cannot, it asks the others too.
+// A silent one is asked only if the late ones cannot suffice either: requests to it would fill the resolver's window.
 func (c *collection) querySources() {
 	if !c.hasEnough(stateUnasked, statePending, stateLate, stateAttested) {
 		c.result.Attestations = nil
@@ -100,12 +101,20 @@ func (c *collection) querySources() {
 			if !asksAll && c.hasEnough(statePending, stateAttested) {
 				return
 			}
-			if candidate.state == stateUnasked && (asksAll || c.isUsable(candidate.node)) {
+			if candidate.state == stateUnasked && (c.isUsable(candidate.node) || (asksAll && !c.isSilent(candidate.node))) {
 				c.querySource(candidate)
 			}
 		}
 		if c.hasEnough(statePending, stateAttested) {
 			return
+		}
+	}
+	if c.hasEnough(statePending, stateLate, stateAttested) {
+		return
+	}
+	for _, candidate := range c.sources {
+		if candidate.state == stateUnasked {
+			c.querySource(candidate)
 		}
 	}
 }
@@ -122,7 +131,7 @@ func (c *collection) finishCollection() {
 func (c *collection) querySource(asked *source) {
 	sent, isSelf := c.request, c.Peers.IsSelf(asked.node)
 	sent.scope, asked.state = asked.scope, statePending
-	hedgeDelay := c.GetHedgeDelay()
+	hedgeDelay, receivedBytes := c.GetHedgeDelay(), c.countReceivedBytes(asked.node)
 	if isSelf {
 		// A node that is only busy must not move its load to the archive nodes.
 		hedgeDelay = c.ctx.Slot / 2
@@ -138,6 +147,9 @@ func (c *collection) querySource(asked *source) {
 		if asked.state == statePending && c.done != nil {
 			asked.state = stateLate
 			c.suspendSource(asked.node)
+			if !isSelf {
+				c.silentAtBytes[asked.node] = receivedBytes
+			}
 			c.querySources()
 		}
 	})
@@ -198,7 +210,7 @@ func (c *collection) handleResponse(asked *source, key types.PublicKey, answer *
 		c.handleFailure(asked, answer)
 		return
 	}
-	if asked.state == statePending {
+	if delete(c.silentAtBytes, asked.node); asked.state == statePending {
 		delete(c.suspendedUntil, asked.node)
 	}
 	if asked.state = stateAttested; c.done == nil {

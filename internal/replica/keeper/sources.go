@@ -19,6 +19,8 @@ const (
 // sourceHistory is what earlier requests have shown. It only orders the keepers.
 type sourceHistory struct {
 	suspendedUntil, nextProbeAt map[types.NodeID]time.Duration
+	// silentAtBytes is what each node had sent before its last late request, unless it has attested since.
+	silentAtBytes map[types.NodeID]uint64
 	// usesPeersUntil is recentRequestSlots after the last request to a peer.
 	usesPeersUntil time.Duration
 	// recentUntil is recentRequestSlots after the last collection for each node's member.
@@ -28,7 +30,7 @@ type sourceHistory struct {
 func newSourceHistory() sourceHistory {
 	return sourceHistory{
 		suspendedUntil: map[types.NodeID]time.Duration{}, nextProbeAt: map[types.NodeID]time.Duration{},
-		recentUntil: map[types.NodeID]time.Duration{},
+		recentUntil: map[types.NodeID]time.Duration{}, silentAtBytes: map[types.NodeID]uint64{},
 	}
 }
 
@@ -42,6 +44,12 @@ func (k *Keeper) countReceivedBytes(node types.NodeID) uint64 {
 		return k.ctx.GetReceivedBytes(peer)
 	}
 	return 0
+}
+
+// isSilent reports whether node has sent nothing since a request that became late.
+func (k *Keeper) isSilent(node types.NodeID) bool {
+	receivedBytes, wasLate := k.silentAtBytes[node]
+	return wasLate && k.countReceivedBytes(node) == receivedBytes
 }
 
 // probeIfSilent finds relays to a keeper that has sent nothing since receivedBytes. On full links, the probe

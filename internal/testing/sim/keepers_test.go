@@ -433,3 +433,26 @@ func runKeeperSeed(t *testing.T, seed uint64) {
 	s.CheckConvergence()
 	s.checkNormalService()
 }
+
+func TestPausedKeeperGetsNoRequestsWhileLateOnesSuffice(t *testing.T) {
+	t.Parallel()
+	s := NewScript(t, Config{Stakes: keeperStakes})
+	paused, ingress := s.Hosts[0], s.Hosts[9]
+	paused.Pause()
+	s.settlePayments(ingress, s.signPayment(0, "first"))
+	requestCount := 0
+	s.Drop(func(m *Message) bool {
+		if m.Kind == wire.KindAttestationRequest && m.To == paused {
+			requestCount++
+		}
+		return false
+	})
+	undo, otherCount := keeperFaults["silence"](s, s.Hosts[1:5]...), s.countMessages(wire.KindAttestationRequest)
+	ingress.submitRequest(s.signPayment(0, "second"))
+	s.WaitWithin(normalWait, "requests to the other archive nodes", func() bool { return *otherCount >= 4 })
+	if s.RunFor(Slot / 8); requestCount > 0 {
+		t.Errorf("the paused keeper got %d requests, expected 0", requestCount)
+	}
+	undo()
+	s.settlePayments(ingress, s.signPayment(0, "second"))
+}
