@@ -29,6 +29,9 @@ const (
 	maxAttemptsPerBackoff = 3
 	// failbackInterval separates the checks of the first node while another one is preferred.
 	failbackInterval = 5 * time.Second
+	// maxSubstituteBytes of open submissions, about 3,000 transfers/s, fill a node other than the first. It needs peers
+	// to attest their IDs, and one connection to another site carries only a few times that. See journal/lagging-node.md.
+	maxSubstituteBytes = 768 << 10
 )
 
 // endpoint is one node.
@@ -44,6 +47,10 @@ type endpoint struct {
 	answeredAt, refusedAt, admittedAt atomic.Pointer[time.Time]
 	// answeredLateAt is the time of the last response that took more than half of Config.AttemptTimeout, or nil.
 	answeredLateAt atomic.Pointer[time.Time]
+	// failedAt is the time of the last failed attempt, or nil.
+	failedAt atomic.Pointer[time.Time]
+	// openBytes is the size of the submissions that wait for the node's response.
+	openBytes atomic.Int64
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
 	ancestorHashes sync.Map
 }
@@ -98,7 +105,7 @@ func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
 func (c *Client) retryWithThrottle(
 	ctx context.Context, retries *throttle.Throttle, cost float64, try func(*attempt) error,
 ) error {
-	nodeCount, index := len(c.endpoints), c.selectFirstNode()
+	nodeCount, index := len(c.endpoints), c.avoidFullSubstitute(c.selectFirstNode())
 	startedAt := time.Now()
 	var lastErr error
 	var retryDelay time.Duration
@@ -139,6 +146,7 @@ func (c *Client) retryWithThrottle(
 		if !isNodeRefusal(err) {
 			refusalCount = 0
 		}
+		current.failedAt.Store(new(time.Now()))
 		index = c.selectNextNode(current.endpoint, failureCount, err)
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(current.baseURL, err)
@@ -167,6 +175,9 @@ func (c *Client) retryWithThrottle(
 				index, refusalCount = int(c.preferredIndex.Load()), 0
 			}
 		}
+		if index != current.index && refusalCount == 0 {
+			index = c.avoidFullSubstitute(index)
+		}
 	}
 	if lastErr == nil {
 		return ctx.Err()
@@ -185,6 +196,20 @@ func (c *Client) selectFirstNode() int {
 		}
 	}
 	return int(index)
+}
+
+// avoidFullSubstitute replaces index by one of the next nodes if its node is not the first, and has maxSubstituteBytes open.
+func (c *Client) avoidFullSubstitute(index int) int {
+	if index == 0 || c.endpoints[index].openBytes.Load() < maxSubstituteBytes {
+		return index
+	}
+	for offset := 1; offset < min(len(c.endpoints), maxCandidateNodes); offset++ {
+		other := c.endpoints[(index+offset)%len(c.endpoints)]
+		if other.index != 0 && other.openBytes.Load() < maxSubstituteBytes && !hasHappenedWithin(&other.failedAt, maxBackoff*2) {
+			return other.index
+		}
+	}
+	return index
 }
 
 func (c *Client) tryFailback() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -90,5 +91,23 @@ func TestMajorityOfTheNodesShowsThatAnIDIsInherited(t *testing.T) {
 				t.Errorf("%s: error is %v, expected %v", name, err, test.expected)
 			}
 		})
+	}
+}
+
+func TestLoadOfAFailoverSpreadsOverTheSubstitutes(t *testing.T) {
+	c, err := New(Config{URLs: slices.Repeat([]string{"http://127.0.0.1:0"}, 5)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.endpoints[0].openBytes.Store(10 * maxSubstituteBytes)
+	c.endpoints[4].failedAt.Store(new(time.Now()))
+	if index := c.avoidFullSubstitute(0); index != 0 {
+		t.Errorf("a call for the first node starts at node %d", index)
+	}
+	for _, expected := range []int{3, 1, 2, 3} {
+		index := c.avoidFullSubstitute(3)
+		if c.endpoints[index].openBytes.Add(maxSubstituteBytes); index != expected {
+			t.Fatalf("the call starts at node %d, expected %d", index, expected)
+		}
 	}
 }

@@ -211,9 +211,12 @@ func describeRefusal(result *Result) error {
 
 func (c *Client) sendTransactions(ctx context.Context, current *attempt, transactions []*outgoing, wait time.Duration) (*SubmitResponse, error) {
 	submission := SubmitRequest{Transactions: make([][]byte, len(transactions)), WaitMilliseconds: uint32(wait.Milliseconds())}
+	var sizeBytes int64
 	for index, transaction := range transactions {
-		submission.Transactions[index] = transaction.raw.Bytes
+		submission.Transactions[index], sizeBytes = transaction.raw.Bytes, sizeBytes+int64(len(transaction.raw.Bytes))
 	}
+	current.openBytes.Add(sizeBytes)
+	defer current.openBytes.Add(-sizeBytes)
 	post := request{path: "/v1/transactions", body: submitjson.EncodeRequest(&submission), wait: wait}
 	body, err := c.fetchBytes(ctx, current, post)
 	if err != nil {
