@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -67,7 +66,7 @@ func (g *Generator) waitForFinalReceipts(ctx context.Context, submitter *Submitt
 			}
 			lines = append(lines, g.applyFinalReceipt(request, payments[index], final, blockHash))
 		})
-		if errors.Is(err, client.ErrInvalidResponse) {
+		if g.isWrongResponse(err) {
 			g.ReportProblem(fmt.Errorf("final receipts of %s: %w", payments[0].Member, err))
 		}
 		payments = slices.DeleteFunc(payments, func(payment *openPayment) bool { return payment.hasReceipt })

@@ -52,6 +52,8 @@ type Config struct {
 	Writer     *record.Writer
 	// OpeningHeight is a finalized height before the load. The payees' events start after it.
 	OpeningHeight uint64
+	// ExpectsFork is set if two branches may finalize.
+	ExpectsFork bool
 	// ReportProblem gets each answer that no correct node gives. It is called concurrently, and ignores nil.
 	ReportProblem func(error)
 }

@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -93,7 +92,7 @@ func (p *payee) followEvents(ctx context.Context, watch watchFunction, handle fu
 			query.Cursor = event.GetResumeCursor()
 			return nil
 		})
-		if errors.Is(err, client.ErrInvalidResponse) {
+		if p.isWrongResponse(err) {
 			p.ReportProblem(fmt.Errorf("events of %s: %w", p.member, err))
 		}
 		if !devnet.SleepFor(ctx, reconnectDelay) {

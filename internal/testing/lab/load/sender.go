@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -123,8 +124,18 @@ func (g *Generator) recordAttempt(
 	}
 }
 
+// isWrongResponse reports whether err shows a response that no correct node gives. In a fork, a client
+// that has followed one branch into a later era must refuse the proofs of the other.
+func (g *Generator) isWrongResponse(err error) bool {
+	if !errors.Is(err, client.ErrInvalidResponse) {
+		return false
+	}
+	isOtherBranch := strings.Contains(err.Error(), "conflicting finality: ") || strings.Contains(err.Error(), "precedes the trusted checkpoint's era")
+	return !g.ExpectsFork || !isOtherBranch
+}
+
 func (g *Generator) finishExchange(node int, sent record.Time, err error) record.Exchange {
-	if errors.Is(err, client.ErrInvalidResponse) {
+	if g.isWrongResponse(err) {
 		g.ReportProblem(fmt.Errorf("node %d: %w", node, err))
 	}
 	return record.NewExchange(node, sent, err)

@@ -66,6 +66,7 @@ func Open(ctx context.Context, directory string, network *devnet.Network, client
 	s.Generator = load.NewGenerator(load.Config{
 		Profile: profile, Seed: manifest.Seed, Genesis: network.Genesis, MemberKeys: keys,
 		Clients: clients, Submitters: submitters, Shard: manifest.Shard, Writer: s.Writer, ReportProblem: s.ReportProblem,
+		ExpectsFork:   manifest.ExpectsFork,
 		OpeningHeight: s.manifest.Opening.Height,
 	})
 	watchCtx, cancel := context.WithCancel(ctx)
