@@ -79,6 +79,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The backlog of a burst](overload-backlog.md)
 - [Retries under overload](retry-storms.md)
 - [Crowded hosts](crowded-hosts.md)
+- [Networks that are short of CPU time](short-of-cpu-time.md)
 
 ### Storage, sync and archives
 

@@ -78,8 +78,8 @@ The p99 of the worst 10 s, at 12,000/s. Faults hit the site with 30% of the stak
 
 The penalties were final within 2.04 slots. Run C also asked for 36,000 statuses per second, and had persistent digest stores. `marrow-lab check` passed on each shard of B and C, without a timeline of the faults; the longest gap with a quorum was 1.08 slots.
 
-**With half a core each and no IFMA (77384423), 1,000 validators collapsed.** They were 78% busy and had a p99 of 4.6 s without a fault. When the site was cut off, eight era changes followed each other, and transfers did not finish.
-The cause was not isolated. It did not recur with a core each.
+**With half a core each and no IFMA (77384423), 1,000 validators collapsed.** They were 78% busy and had a p99 of 4.6 s without a fault. Eight era changes followed each other, and transfers did not finish.
+Those were the [registrations after a power loss](short-of-cpu-time.md), and the network recovered after its clients had given up. It did not recur with a core each.
 
 ### A restart of all
 
