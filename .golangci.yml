@@ -20,7 +20,7 @@ linters:
       # Tests and their fixtures (packages named *test) are exempt.
       rules:
         public:
-          files: ["**/types/*.go", "**/apitypes/*.go", "**/verify/*.go", "**/client/*.go", "!$test", "!**/*test/*.go"]
+          files: ["**/types/*.go", "**/apitypes/*.go", "**/verify/*.go", "**/client/**", "!$test", "!**/*test/*.go"]
           deny:
             - { pkg: marlowe.example/marrow/internal/ledger, desc: public packages use only base and format }
             - { pkg: marlowe.example/marrow/internal/storage, desc: public packages use only base and format }
@@ -104,6 +104,12 @@ linters:
             - { pkg: marlowe.example/marrow/internal/operator, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/cli, desc: a later layer }
             - { pkg: marlowe.example/marrow/internal/testing, desc: a later layer }
+        payment-identity:
+          files: ["**/internal/payment/identity/**", "!$test"]
+          deny:
+            - { pkg: os, desc: an ID depends on the payment alone }
+            - { pkg: net, desc: an ID depends on the payment alone }
+            - { pkg: marlowe.example/marrow/client, desc: an ID depends on the payment alone }
         gateway:
           files: ["**/internal/gateway/**", "!$test", "!**/*test/*.go"]
           deny:
