@@ -39,25 +39,6 @@ type genesisExport struct {
 	sources []*successor.Source
 }
 
-// laterItemsFile describes the items of one home that the successor lacks.
-type laterItemsFile struct {
-	Home   string `json:"home"`
-	Height uint64 `json:"height"`
-	File   string `json:"file"`
-	successor.ItemCounts
-}
-
-// reconciliation describes the files that list what the successor discards.
-type reconciliation struct {
-	laterFiles     []laterItemsFile
-	conflicts      successor.ItemCounts
-	keptConflicts  successor.ItemCounts
-	unproven       successor.ItemCounts
-	repaymentCount uint64
-	shortfallCount int
-	timedOutCount  int
-}
-
 func NewExportGenesisCommand(a *app.App) (command *cobra.Command) {
 	e := &genesisExport{App: a}
 	e.options.OwnerKeys = map[string]types.PublicKey{}
@@ -207,7 +188,7 @@ func (e *genesisExport) applyReport() (disputedHeight uint64, _ error) {
 }
 
 // writeFiles writes the genesis last, so that an interrupted export leaves none.
-func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, *reconciliation, error) {
+func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.Genesis, *successor.Reconciliation, error) {
 	branches, err := successor.ReadBranches(ctx, e.sources, &e.options)
 	if err != nil {
 		return nil, nil, err
@@ -225,60 +206,15 @@ func (e *genesisExport) writeFiles(ctx context.Context, homes []string) (*types.
 	if err != nil {
 		return nil, nil, err
 	}
-	files, err := e.writeReconciliation(ctx, genesis, branches, homes)
+	writeFile := func(path string, write func(io.Writer) error) error { return app.OutputFile{Path: path}.Write(write) }
+	files, err := branches.WriteReconciliation(ctx, genesis, homes, e.outputDirectory, writeFile)
 	if err != nil {
 		return nil, nil, err
 	}
-	return genesis, files, e.locateOutput(home.GenesisFile).WriteJSON(genesis)
+	return genesis, files, app.OutputFile{Path: filepath.Join(e.outputDirectory, home.GenesisFile)}.WriteJSON(genesis)
 }
 
-func (e *genesisExport) locateOutput(name string) app.OutputFile {
-	return app.OutputFile{Path: filepath.Join(e.outputDirectory, name)}
-}
-
-func (e *genesisExport) writeReconciliation(
-	ctx context.Context, genesis *types.Genesis, branches *successor.Branches, homes []string,
-) (*reconciliation, error) {
-	files := &reconciliation{laterFiles: make([]laterItemsFile, len(homes))}
-	for index, source := range e.sources {
-		suffix := []string{"", "-other", fmt.Sprint("-other-", index)}[min(index, 2)]
-		destination, file := e.locateOutput("later-transfers"+suffix+".csv"), &files.laterFiles[index]
-		file.Home, file.Height, file.File = homes[index], source.GetTipHeight(), destination.Path
-		if err := destination.Write(func(output io.Writer) (err error) {
-			file.ItemCounts, err = branches.WriteLaterItems(ctx, index, output)
-			return err
-		}); err != nil {
-			return nil, err
-		}
-	}
-	repaymentsErr := e.locateOutput(successor.RepaymentsFile).Write(func(output io.Writer) (err error) {
-		files.repaymentCount, err = branches.WriteRepayments(ctx, output)
-		return err
-	})
-	conflictsErr := e.locateOutput(successor.ConflictsFile).Write(func(output io.Writer) (err error) {
-		files.conflicts, err = branches.WriteConflicts(ctx, output)
-		return err
-	})
-	keptConflictsErr := e.locateOutput(successor.KeptConflictsFile).Write(func(output io.Writer) (err error) {
-		files.keptConflicts, err = branches.WriteKeptConflicts(ctx, output)
-		return err
-	})
-	shortfallsErr := e.locateOutput(successor.ShortfallsFile).Write(func(output io.Writer) (err error) {
-		files.shortfallCount, err = branches.WriteShortfalls(genesis, e.outputDirectory, output)
-		return err
-	})
-	unprovenErr := e.locateOutput(successor.UnprovenFile).Write(func(output io.Writer) (err error) {
-		files.unproven, err = branches.WriteUnprovenItems(ctx, output)
-		return err
-	})
-	openPaymentsErr := e.locateOutput(successor.OpenPaymentsFile).Write(func(output io.Writer) (err error) {
-		files.timedOutCount, err = branches.WriteOpenPayments(output)
-		return err
-	})
-	return files, errors.Join(openPaymentsErr, conflictsErr, keptConflictsErr, repaymentsErr, shortfallsErr, unprovenErr)
-}
-
-func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliation) error {
+func (e *genesisExport) printSummary(genesis *types.Genesis, files *successor.Reconciliation) error {
 	supply, err := genesis.SumSupply()
 	if err != nil {
 		return err
@@ -288,29 +224,29 @@ func (e *genesisExport) printSummary(genesis *types.Genesis, files *reconciliati
 	removed := slices.AppendSeq([]types.NodeID{}, e.options.Removed.Subtract(e.options.Penalized).All())
 	return e.PrintResult(map[string]any{
 		"file": path, "hash": genesis.Hash(), "height": e.options.Height, "block_hash": genesis.Predecessor.BlockHash,
-		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.laterFiles,
-		"repayment_count": files.repaymentCount, "conflicts": files.conflicts, "kept_conflicts": files.keptConflicts,
-		"shortfall_count": files.shortfallCount, "unproven": files.unproven, "timed_out_count": files.timedOutCount,
+		"supply": formattedSupply, "penalized": penalized, "removed": removed, "later_transfers": files.LaterFiles,
+		"repayment_count": files.RepaymentCount, "conflicts": files.Conflicts, "kept_conflicts": files.KeptConflicts,
+		"shortfall_count": files.ShortfallCount, "unproven": files.Unproven, "timed_out_count": files.TimedOutCount,
 	}, func() {
 		e.PrintTable(app.Row{"Genesis:", path}, app.Row{"Hash:", genesis.Hash()}, app.Row{"From height:", e.options.Height}, app.Row{"Block hash:", genesis.Predecessor.BlockHash},
 			app.Row{"Supply:", formattedSupply}, app.Row{"Validators:", len(genesis.Validators)}, app.Row{"Penalized:", penalized}, app.Row{"Removed:", removed})
-		for _, file := range files.laterFiles {
+		for _, file := range files.LaterFiles {
 			e.PrintLine("%s lists %d transfers and %d operations of %s, up to height %d, that the successor lacks",
 				file.File, file.TransferCount, file.OperationCount, file.Home, file.Height)
 		}
 		e.PrintLine("%s has %d transfers for 'marrow genesis repay', and %s has %d on which the branches differ",
-			successor.RepaymentsFile, files.repaymentCount, successor.ConflictsFile, files.conflicts.TransferCount)
-		if files.timedOutCount > 0 {
-			e.PrintLine("%s lists %d holds and queued payments that were left open, and count as timed_out", successor.OpenPaymentsFile, files.timedOutCount)
+			successor.RepaymentsFile, files.RepaymentCount, successor.ConflictsFile, files.Conflicts.TransferCount)
+		if files.TimedOutCount > 0 {
+			e.PrintLine("%s lists %d holds and queued payments that were left open, and count as timed_out", successor.OpenPaymentsFile, files.TimedOutCount)
 		}
-		if files.shortfallCount > 0 {
-			e.PrintLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.shortfallCount)
+		if files.ShortfallCount > 0 {
+			e.PrintLine("%s lists %d accounts whose funds do not cover their repayments", successor.ShortfallsFile, files.ShortfallCount)
 		}
-		if unproven := files.unproven; unproven != (successor.ItemCounts{}) {
+		if unproven := files.Unproven; unproven != (successor.ItemCounts{}) {
 			e.PrintLine("%s lists %d transfers and %d operations of blocks that a lost node may have finalized: "+
 				"if a member has a receipt of one, all members export again with --receipt", successor.UnprovenFile, unproven.TransferCount, unproven.OperationCount)
 		}
-		if kept := files.keptConflicts; kept != (successor.ItemCounts{}) {
+		if kept := files.KeptConflicts; kept != (successor.ItemCounts{}) {
 			e.PrintLine("%s lists %d transfers and %d operations that the successor includes although another branch revoked their keys: "+
 				"an earlier --height leaves them out", successor.KeptConflictsFile, kept.TransferCount, kept.OperationCount)
 		}

@@ -39,7 +39,7 @@ type Branches struct {
 	// openAtExport are the open payments of the exported state, and openAtTips those of each branch's last block.
 	openAtExport, openAtTips []types.OpenPayment
 	opened                   openedItems
-	// repayments are set by WriteRepayments. Each element is a single transfer or an all-or-nothing transaction.
+	// repayments are set by writeRepayments. Each element is a single transfer or an all-or-nothing transaction.
 	repayments [][]repaymentLine
 }
 

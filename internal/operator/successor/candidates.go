@@ -38,8 +38,8 @@ func ApplyReceipt(sources []*Source, receipt *types.Receipt) error {
 	return nil
 }
 
-// WriteUnprovenItems writes, as CSV, what the candidates above the last tips settle, unless the successor gets it.
-func (b *Branches) WriteUnprovenItems(ctx context.Context, output io.Writer) (ItemCounts, error) {
+// writeUnprovenItems writes, as CSV, what the candidates above the last tips settle, unless the successor gets it.
+func (b *Branches) writeUnprovenItems(ctx context.Context, output io.Writer) (ItemCounts, error) {
 	return b.writeCSV(ctx, output, b.visitCandidates, selectDistinct(func(_ *laterTransaction, item *types.RawItem) bool {
 		return !b.outcomes[item.Digest()].isRestored(^branchSet(0))
 	}))

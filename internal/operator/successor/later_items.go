@@ -28,8 +28,8 @@ type ItemCounts struct {
 // itemSelector reports whether a CSV file lists a settled item of a transaction.
 type itemSelector func(*laterTransaction, *types.RawItem) bool
 
-// WriteLaterItems writes, as CSV, what the source at sourceIndex has settled in its discarded blocks.
-func (b *Branches) WriteLaterItems(ctx context.Context, sourceIndex int, output io.Writer) (ItemCounts, error) {
+// writeLaterItems writes, as CSV, what the source at sourceIndex has settled in its discarded blocks.
+func (b *Branches) writeLaterItems(ctx context.Context, sourceIndex int, output io.Writer) (ItemCounts, error) {
 	source := b.sources[sourceIndex]
 	visitAll := func(ctx context.Context, visit transactionVisitor) error {
 		return b.visitTransactionsAfter(ctx, source, source.commonHeight, visit)
@@ -37,16 +37,16 @@ func (b *Branches) WriteLaterItems(ctx context.Context, sourceIndex int, output 
 	return b.writeCSV(ctx, output, visitAll, func(*laterTransaction, *types.RawItem) bool { return true })
 }
 
-// WriteConflicts writes, as CSV, the discarded settlements that the successor does not have and that must not be repeated
+// writeConflicts writes, as CSV, the discarded settlements that the successor does not have and that must not be repeated
 // without the payer's decision.
-func (b *Branches) WriteConflicts(ctx context.Context, output io.Writer) (ItemCounts, error) {
+func (b *Branches) writeConflicts(ctx context.Context, output io.Writer) (ItemCounts, error) {
 	return b.writeDistinctItems(ctx, output, func(transaction *laterTransaction, item *types.RawItem) bool {
 		return !b.outcomes[item.Digest()].isRestored(transaction.branch.bit)
 	})
 }
 
-// WriteKeptConflicts writes, as CSV, the settlements of the exported blocks whose authority another branch contradicts.
-func (b *Branches) WriteKeptConflicts(ctx context.Context, output io.Writer) (ItemCounts, error) {
+// writeKeptConflicts writes, as CSV, the settlements of the exported blocks whose authority another branch contradicts.
+func (b *Branches) writeKeptConflicts(ctx context.Context, output io.Writer) (ItemCounts, error) {
 	return b.writeDistinctItems(ctx, output, b.isKeptConflict)
 }
 

@@ -161,8 +161,8 @@ func (b *Branches) listReleasedIDs(ctx context.Context) (map[types.IDDigest]bool
 	})
 }
 
-// WriteOpenPayments writes, as CSV, the holds and queued payments that time out with the old network. It must follow Export.
-func (b *Branches) WriteOpenPayments(output io.Writer) (paymentCount int, err error) {
+// writeOpenPayments writes, as CSV, the holds and queued payments that time out with the old network. It must follow Export.
+func (b *Branches) writeOpenPayments(output io.Writer) (paymentCount int, err error) {
 	payments := b.listTimedOut()
 	buffer := appendCSVHeader(nil)
 	for index := range payments {

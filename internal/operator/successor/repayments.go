@@ -109,9 +109,9 @@ func (b *Branches) takeRepayments(queue [][]repaymentLine, allowedBranches branc
 	return nil
 }
 
-// WriteRepayments writes each discarded transfer once, in the order of its branch, unless the successor
+// writeRepayments writes each discarded transfer once, in the order of its branch, unless the successor
 // has it or it is a conflict. It must be called only once.
-func (b *Branches) WriteRepayments(ctx context.Context, output io.Writer) (transferCount uint64, _ error) {
+func (b *Branches) writeRepayments(ctx context.Context, output io.Writer) (transferCount uint64, _ error) {
 	queues, err := b.listRepayable(ctx)
 	if err != nil {
 		return 0, err

@@ -60,9 +60,9 @@ func (b *Branches) computeShortfalls(state *ledger.Ledger) (accountAmounts, erro
 	return shortfalls, nil
 }
 
-// WriteShortfalls writes, as CSV, the amount that each account lacks for the repayments, because several branches have
-// spent its funds or a credit is a conflict. genesis and directory are those of Export. It must follow WriteRepayments.
-func (b *Branches) WriteShortfalls(genesis *types.Genesis, directory string, output io.Writer) (accountCount int, _ error) {
+// writeShortfalls writes, as CSV, the amount that each account lacks for the repayments, because several branches have
+// spent its funds or a credit is a conflict. genesis and directory are those of Export. It must follow writeRepayments.
+func (b *Branches) writeShortfalls(genesis *types.Genesis, directory string, output io.Writer) (accountCount int, _ error) {
 	state, err := ledger.Open(genesis, b.sources[0].Scheme, os.DirFS(directory), nil)
 	if err != nil {
 		return 0, err
