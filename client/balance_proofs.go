@@ -256,7 +256,7 @@ func (p *balanceProver) compareAmounts(name string, claimed, proven []uint64, he
 }
 
 // reconcileState fails unless proven entries lead from claimed, the state after the block with header, to p.proven.
-// That is a proof only if claimed has a count, because the node can omit entries. It gives up after maxReconciledEntries.
+// That is a proof only if claimed has a count, because the node can omit entries. It stops after maxReconciledEntries.
 func (p *balanceProver) reconcileState(ctx context.Context, header *types.Header, claimed accountState) (isProven bool, err error) {
 	c, provenHeight, query := p.client, p.proven.FirstHeight, newEntryQuery(p.selector)
 	query.From, query.Limit = c.config.Genesis.SlotEnd(header.Slot).Add(time.Millisecond), maxReconciledEntries

@@ -8,7 +8,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// verifyDuplicatePayments checks the outcomes of response whose errors blame a secondary ID.
+// verifyDuplicatePayments checks the outcomes of response whose errors name a secondary ID.
 // After a false duplicate, a user would take an unpaid transfer for paid.
 func (c *Client) verifyDuplicatePayments(
 	ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse,

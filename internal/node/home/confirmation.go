@@ -15,7 +15,7 @@ import (
 // The node claims the request by a rename, and answers by another.
 const (
 	confirmationPollInterval = 20 * time.Millisecond
-	// confirmationAnswerTimeout bounds the wait between the two renames, in case the node dies.
+	// confirmationAnswerTimeout bounds the wait between the two renames, in case the node crashes.
 	confirmationAnswerTimeout = 5 * time.Second
 
 	rollbackSuffix = "-despite-rollback"

@@ -74,7 +74,7 @@ func (o *outbox) tryAcquireWriter() bool {
 	return acquired
 }
 
-// tryReleaseWriter gives up the writer role unless a message is queued.
+// tryReleaseWriter releases the writer role unless a message is queued.
 func (o *outbox) tryReleaseWriter() bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

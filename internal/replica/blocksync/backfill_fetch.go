@@ -150,7 +150,7 @@ func (b *backfill) downloadBodies(history *verifiedHistory, startTime time.Durat
 	b.storeIfComplete()
 }
 
-// storeIfComplete stores the highest unstored response. It gives up bodies that the peers have
+// storeIfComplete stores the highest unstored response. It skips bodies that the peers have
 // pruned since they sent the outlines.
 func (b *backfill) storeIfComplete() {
 	if len(b.unstored) == 0 || b.isStoring {

@@ -93,7 +93,7 @@ func (r *replay) importFirstRange() {
 	})
 }
 
-// finishImport does not blame the source for err, because a quorum has finalized its blocks.
+// finishImport does not penalize the source for err, because a quorum has finalized its blocks.
 func (r *replay) finishImport(imported *replayRange, err error) {
 	if r.isImporting = false; err != nil {
 		r.ctx.Logger.Warn("cannot import finalized blocks", "first_height", imported.heights.First, "error", err)

@@ -157,7 +157,7 @@ func (s *snapshotSchedule) writeIncrement(base, snapshot *ledger.Snapshot) {
 	})
 }
 
-// drawWriteDelay keeps the validators of a crowded host from writing to its disk at the same time.
+// drawWriteDelay keeps the validators of an overloaded host from writing to its disk at the same time.
 func (s *snapshotSchedule) drawWriteDelay() time.Duration {
 	const intervalDivisor = 4
 	if !s.ctx.IsLagging() || s.onWritten != nil {

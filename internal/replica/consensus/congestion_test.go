@@ -44,7 +44,7 @@ func TestCongestedCollectorAsksSmallValidatorsLater(t *testing.T) {
 	const viewCount = 20
 	idleCount, overloadedCount := countLongDeferrals(t, viewCount, 1), countLongDeferrals(t, viewCount, 1000)
 	if idleCount > viewCount/10 || overloadedCount < viewCount/4 {
-		t.Errorf("%d of %d views had a long deferral on idle hosts and %d on crowded ones, expected nearly none and many", idleCount, viewCount, overloadedCount)
+		t.Errorf("%d of %d views had a long deferral on idle hosts and %d on overloaded ones, expected nearly none and many", idleCount, viewCount, overloadedCount)
 	}
 }
 

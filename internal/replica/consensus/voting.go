@@ -111,7 +111,7 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 }
 
 // finishProposal continues with the proposal of a justified block. It is collected
-// only now, because a recipient would blame this node for a forged certificate.
+// only now, because a recipient would block this node for a forged certificate.
 func (e *Engine) finishProposal(resolved *pendingMessage, proposal *protocol.Proposal) {
 	if resolved.isAdopted {
 		e.voter.HandleSource(proposal.View, resolved.proof)

@@ -8,7 +8,7 @@ import (
 // lagMeter holds the highest recent sample of the lag.
 type lagMeter struct{ peak, peakAt time.Duration }
 
-// MonitorLag starts the samples of GetLag. A late timer alone would miss a crowded host: its
+// MonitorLag starts the samples of GetLag. A late timer alone would miss an overloaded host: its
 // scheduler wakes an idle process promptly, and starves only a busy one, such as the leader.
 // So countThreadsPerCore, unless nil, reports the host's runnable threads.
 func (c *Context) MonitorLag(countThreadsPerCore func() float64) {

@@ -50,7 +50,7 @@ type Timing struct {
 }
 
 // SetTransportRoundTrip gives a new connection the round trip that its transport has measured. Unlike
-// a probe's, it includes no wait for a core, so a crowded host is not mistaken for a distant one.
+// a probe's, it includes no wait for a core, so an overloaded host is not mistaken for a distant one.
 // Behind a proxy it is too low, until steady probes replace it.
 func (m *Timing) SetTransportRoundTrip(peer wire.Peer, roundTrip time.Duration) {
 	if found := m.table.FindRecord(peer); found != nil {

@@ -257,7 +257,7 @@ func TestFaultyRelayCanOnlyDropMessages(t *testing.T) {
 	s.RunFor(2 * siteDelay)
 	destination := s.nodes[1]
 	if destination.Context.IsBlocked(0) || destination.Context.GetThrottleDelay(0) > 0 {
-		t.Error("the destination blames the origin")
+		t.Error("the destination penalizes the origin")
 	}
 	destination.Table.SetFinalized(destination.Context.Tuning().Peers.Relays.EnvelopeLifetimeBlocks+1, destination.Table.ValidatorSet())
 	s.sendEnvelope(2, 1, s.signEnvelope(102, wire.KindShares, []byte("share")))
@@ -278,7 +278,7 @@ func TestFaultyOriginCannotDiscreditOrExhaustARelay(t *testing.T) {
 	destination := s.nodes[1]
 	if destination.Context.IsBlocked(2) || destination.Context.GetThrottleDelay(2) > 0 ||
 		destination.DispatchErrors != nil {
-		t.Errorf("the destination blames the relay; its errors are %v", destination.DispatchErrors)
+		t.Errorf("the destination penalizes the relay; its errors are %v", destination.DispatchErrors)
 	}
 	if len(s.received) != 1 || s.received[0].From != s.nodes[3].Peer {
 		t.Errorf("%d messages arrived, expected only that of the correct origin", len(s.received))
@@ -404,9 +404,9 @@ func TestOverloadedHostSearchesNoRelaysWhileItsDialsSucceed(t *testing.T) {
 		threadsPerCore                  float64
 		hasLostConnection, expectSearch bool
 	}{
-		"crowded":                        {1000, false, false},
-		"crowded with a lost connection": {1000, true, true},
-		"idle":                           {1, false, true},
+		"overloaded":                        {1000, false, false},
+		"overloaded with a lost connection": {1000, true, true},
+		"idle":                              {1, false, true},
 	} {
 		keys := testnet.New(testnet.Config{Slot: slot, Stakes: slices.Repeat([]uint64{1000}, validatorCount)})
 		ids := peers.SortByStake(keys.Genesis.ValidatorSet())

@@ -128,7 +128,7 @@ func (t Turn) IsInViewWindow(view types.View) bool {
 }
 
 // IsExpected reports whether view is near, and led by leader. A correct validator with
-// another tip can disagree, so a message that is not expected is dropped without blame.
+// another tip can disagree, so a message that is not expected is dropped without a penalty.
 func (t Turn) IsExpected(view types.View, leader types.NodeID) bool {
 	return t.IsInViewWindow(view) && leader == t.FindLeader(view)
 }

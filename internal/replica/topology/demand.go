@@ -60,7 +60,7 @@ func (d *Demand) Request(nodes ...types.NodeID) {
 	d.renewLeases(d.leases, nodes)
 }
 
-// Survey is Request for nodes that the node only wants to observe. A failed dial is rarely repeated,
+// Survey is Request for nodes that the node only observes. A failed dial is rarely repeated,
 // so that the end of an outage starts no handshakes with all of them.
 func (d *Demand) Survey(nodes ...types.NodeID) { d.renewLeases(d.surveys, nodes) }
 

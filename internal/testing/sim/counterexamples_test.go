@@ -54,7 +54,7 @@ func TestPermitWithoutItsBlockDoesNotBlockFinality(t *testing.T) {
 	s.CheckConvergence()
 }
 
-// Counterexample 11: an aggregator tells half the validators of a view change and dies.
+// Counterexample 11: an aggregator tells half the validators of a view change and crashes.
 func TestTimeoutsSynchronizeValidatorsInDifferentViews(t *testing.T) {
 	s := startScript(t, Config{Stakes: EqualStakes(5)})
 	view := s.Hosts[0].View() + 1

@@ -18,7 +18,7 @@ type Notice struct {
 	IsImpaired bool
 	// StartTime is that of the process, in Unix nanoseconds. Of two processes with one ID, the later one gives it up.
 	StartTime uint64
-	// Registration is the transaction that the instance wants a block to include, or empty.
+	// Registration is the transaction that the instance submits for a block, or empty.
 	Registration []byte
 }
 

@@ -1,4 +1,4 @@
-// Package pacemaker decides when a validator gives up on a view, and whom it tells
+// Package pacemaker decides when a validator times out a view, and whom it tells
 // (rule 7 of docs/view-changes.md). It is a state machine with no effects or clock: events
 // carry the elapsed time, and Advance returns the actions that are due.
 package pacemaker

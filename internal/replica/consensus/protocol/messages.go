@@ -182,7 +182,7 @@ func (l *LateVotes) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]types.Aggregate)(l), types.MaxLateVotesPerBlock)
 }
 
-// Timeout gives up on the view that Status proves (rule 7).
+// Timeout abandons the view that Status proves (rule 7).
 type Timeout struct {
 	Share  bls.Share
 	Status Status
