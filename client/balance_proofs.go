@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// firstBalanceProofVersion is the first protocol version of which every node serves balance proofs.
-	firstBalanceProofVersion = 4
 	// maxReconciledEntries bounds the entries that lead from an old balance to a proven one.
 	maxReconciledEntries = 1024
 	// minRetention is the history that every node keeps.
@@ -54,9 +52,6 @@ func (p *balanceProver) fetchProof(ctx context.Context, minHeight uint64) error 
 		current.minHeight = minHeight
 		data, err := c.fetchBytes(ctx, current, request{path: "/v1/balance-proof?account=" + url.QueryEscape(accounts), isDownload: true})
 		switch {
-		case GetCode(err) == CodeNotFound && c.config.Genesis.Version < firstBalanceProofVersion:
-			// A node of an earlier release is no reason for a failover.
-			return permanentError{errNoBalanceProof}
 		case GetCode(err) == CodeHalted:
 			p.isNodeHalted = true
 			return permanentError{errNoBalanceProof}
@@ -92,7 +87,7 @@ func (p *balanceProver) ensureProof(ctx context.Context, header *types.Header) (
 	if p.proven == nil || header.Height > p.proven.LastHeight+1 {
 		err = p.fetchProof(ctx, header.Height)
 	}
-	if errors.Is(err, errNoBalanceProof) && (p.isNodeHalted || header.Height == 0 || header.Version < firstBalanceProofVersion) {
+	if errors.Is(err, errNoBalanceProof) && (p.isNodeHalted || header.Height == 0) {
 		return false, nil
 	}
 	return err == nil, err

@@ -47,8 +47,7 @@ func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesB
 			return c.retry(ctx, func(current *attempt) error {
 				for len(indexes) > 0 {
 					provenCount, err := c.matchExcerpt(ctx, current, entries, indexes, positions)
-					// A node of an earlier release serves only whole blocks.
-					if GetCode(err) == CodeNotFound || errors.Is(err, errNeedsBlock) {
+					if errors.Is(err, errNeedsBlock) {
 						return c.locateInBlock(ctx, current, entries, indexes, positions)
 					} else if err != nil {
 						return err

@@ -116,14 +116,14 @@ func TestOldBalanceNeedsNoPrunedEntries(t *testing.T) {
 	f.requireOutput(app.ExitSuccess, "balance member-1/0 --height 1 --json", `"proven": false`)
 }
 
-func TestNodeWithoutProofsServesAVersion3Network(t *testing.T) {
+func TestNodeOfAVersion3NetworkMustServeProofs(t *testing.T) {
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) { genesis.Version, genesis.BlockReward = 3, 10_00 })
 	f.advanceBeyondProofs()
-	f.refuseRequests("/v1/balance-proof", client.CodeNotFound)
-	f.refuseRequests("/excerpt", client.CodeNotFound)
-	f.requireOutput(app.ExitSuccess, "balance member-1/0 --json", `"proven": false`)
-	f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", `"closing_proven":false`)
+	f.requireOutput(app.ExitSuccess, "balance member-1/0 --json", `"proven": true`)
+	f.requireOutput(app.ExitSuccess, "statement member-1/0 --json", `"closing_proven":true`)
 	f.requireOutput(app.ExitSuccess, "statement member-1/0", "reward")
+	f.refuseRequests("/v1/balance-proof", client.CodeNotFound)
+	f.requireOutput(app.ExitFailure, "balance member-1/0", "serves no proof")
 }
 
 func TestStatementWithAnOmittedEntryFails(t *testing.T) {
