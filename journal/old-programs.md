@@ -18,6 +18,7 @@ The constraint: 5a69bec9 runs chains of protocol version 3, and opens homes of v
 | `Rules.RelaysLaterKinds`, `Kind.IsRelayableUnder`, and the rules in `peers.Table` and the relay | It decodes every such envelope. As a relay on a chain of version 3 it drops them without closing the connection, and a relay may always drop. |
 | `Rules.HasReplyFlags` and `Nonce.AcceptsFlags` | All its nonces are even, so it always got the flags. |
 | The ALPN name without a count, and three lower counts | It offers its own count. |
+| Later: the client's fallbacks for a 404 of a balance proof or an excerpt | Its handlers serve both in every protocol version, and answer 404 only for genesis or a height that the node lacks. |
 
 `TestVersion3NetworkUpgradesThroughThePreviousRelease` takes four validators from 3c61a0d to version 5 with the real programs. The golden homes of versions 1 to 3 test the restart of all nodes together.
 
@@ -28,7 +29,6 @@ The constraint: 5a69bec9 runs chains of protocol version 3, and opens homes of v
 | Version 3 as a live version | See the first option. | A release decides to migrate such chains without signals, and refuses 5a69bec9 as a peer. |
 | Even nonces, `ReplyFlags` as an optional part, `consensus/recovery`, the ALPN count, the backlog flag in a timeout's lowest bit, the header of a copy request | They are the wire format of 5a69bec9. | `MinPeerProtocolVersion` is 5. `recovery` also needs `MinLiveProtocolVersion` 5. |
 | The client's check of the network by a status request | Without it, an answer that lacks `Marrow-Genesis-Hash`, as behind a proxy that drops the header, would be unchecked or refused. | Never |
-| The client's fallbacks for a 404 of a balance proof or an excerpt | They are two conditions. That no node of 5a69bec9 answers so was not shown. | Someone shows it. |
 | `client_too_old` | It is one comparison, and clients of 5a69bec9 need it at version 5. | Never |
 | `payment/legacy`, `keys combine --sorted`, `MatchesEarlierEncoding` | They recognize what old programs have signed. That is stored data, and without them a file could be paid twice. | Never |
 | Old rules, and the decoders of old files, receipts and evidence | Stored data | Never |
