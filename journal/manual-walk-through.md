@@ -14,6 +14,9 @@ systemd did not run: a stand-in for `systemctl` applied a unit's command, user, 
 The walk covered both installations, a launch by four firms, a standby, an archive directory, Prometheus, a gateway, backup and restore, a power cut with tmpfs stores and one with persistent ones,
 an upgrade from 5a69bec9, and every shell block of the pages for payers. No step lost data or gave a wrong answer. All faults were between the steps.
 
+The second walk repeated the changed pages, the power cut with persistent stores and the upgrade. It added a PostgreSQL store, a certificate renewal, both key replacements, and a restore from keys alone.
+That network then ran for 35 minutes, until all four archive nodes had attested the first group and `archive verify` passed. An S3 archive and encrypted keys under systemd were not walked.
+
 ## What failed
 
 | Step | What happened | Cause | Fix |
@@ -69,6 +72,7 @@ A step is one command, one edited file, one mount, or one copy between machines.
 | Total | 34 | 13 |
 
 The script alone saves 12 steps, naming both hosts from the start 4, `--home` 2, `configure-prometheus.sh` 2, and `init --hash` 1. An owner key on another machine adds 2.
+The script starts a node before its registration. That saves a step, and costs the other nodes warnings of refused handshakes until then.
 In the second walk, the first host's commands took 9 s, and the standby's 0.4 s.
 
 The concepts fell only from 19 to 12. These remain: the home, the genesis and its hash, the owner key, the deposit, peer addresses, API host names, another node's URL with its token and authority, the digest store, the backup, the standby,
