@@ -135,3 +135,4 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | Do the rule for slow hosts and the shared redial remove the slow windows among 1,000? What do equivocators, a lossy switch, status queries, a power loss of all machines and 30,000/s add? | The simulator did not reproduce the slow leaders. Only separate machines drop unsynced writes. | 125 machines with eight cores, for three runs |
 | Do 1,000 validators hold 30,000/s while a site fails? Does a rolling upgrade from version 4's full mesh disturb 1,000 under load? Do 640 hold 500 ms slots on three sites? | 30,000/s among 1,000 needs about 600 cores, and the other two about 200. On 32 cores every deadline is decided by crowding. | 125 machines with eight cores, and 7 for the load, for one run each |
 | Do 160 validators hold 100,000/s within 5 s, now that a failed-over member is admitted and urgent batches are larger? Do the more frequent increments cost capacity? | As in the first row | As in the first row |
+| What do the fault table, a rolling upgrade and a power loss of all give after the changes to restarts, in three runs? Do the brief's failures and a takeover by standbys pass among 640 with a core each, where 32 cores fail? Do 1,000 with two cores hold 30,000/s? | 32 cores give each of 640 a twentieth of a core, and only separate machines drop unsynced writes. | 125 machines with eight cores and 6 for the load; 125 more only for the last question |
