@@ -48,7 +48,7 @@ type scannedBlock struct {
 
 // verifyExpiries proves that no block has or can have the IDs' transactions: the block
 // at height is final and later than their expiries, and their validity windows lack them.
-func (c *Client) verifyExpiries(ctx context.Context, current *attempt, height uint64, groups expiryGroups) error {
+func (c *finalityVerifier) verifyExpiries(ctx context.Context, current *attempt, height uint64, groups expiryGroups) error {
 	for _, group := range groups {
 		header, err := c.fetchSharedHeader(ctx, current, height)
 		if err != nil {
@@ -68,12 +68,12 @@ func (c *Client) verifyExpiries(ctx context.Context, current *attempt, height ui
 }
 
 // fetchSharedHeader makes one request per height, because after a halt all waiting calls expire together.
-func (c *Client) fetchSharedHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+func (c *finalityVerifier) fetchSharedHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
 	return computeShared(ctx, c.finalHeaders, height, func() (*types.Header, error) { return c.fetchFinalHeader(ctx, current, height) })
 }
 
 // findFirstHeaderAfter bisects the blocks up to later, whose time is after expiry.
-func (c *Client) findFirstHeaderAfter(ctx context.Context, current *attempt, later *types.Header, expiry time.Time) (*types.Header, error) {
+func (c *finalityVerifier) findFirstHeaderAfter(ctx context.Context, current *attempt, later *types.Header, expiry time.Time) (*types.Header, error) {
 	genesis := c.config.Genesis
 	if genesis.Time.After(expiry) {
 		return new(genesis.Header()), nil
@@ -96,7 +96,7 @@ func (c *Client) findFirstHeaderAfter(ctx context.Context, current *attempt, lat
 }
 
 // verifyAbsence follows the hash chain from child back through the group's validity windows.
-func (c *Client) verifyAbsence(ctx context.Context, current *attempt, child *types.Header, group *expiryGroup) error {
+func (c *finalityVerifier) verifyAbsence(ctx context.Context, current *attempt, child *types.Header, group *expiryGroup) error {
 	windowStart := group.minExpiry.Add(-types.MaxTransactionLifetime)
 	for child.Height > 1 && c.config.Genesis.SlotEnd(child.Slot).After(windowStart) {
 		block, err := computeShared(ctx, c.scannedBlocks, child.ParentHash, func() (*scannedBlock, error) { return c.scanParent(ctx, current, child) })
@@ -113,7 +113,7 @@ func (c *Client) verifyAbsence(ctx context.Context, current *attempt, child *typ
 	return nil
 }
 
-func (c *Client) scanParent(ctx context.Context, current *attempt, child *types.Header) (*scannedBlock, error) {
+func (c *finalityVerifier) scanParent(ctx context.Context, current *attempt, child *types.Header) (*scannedBlock, error) {
 	block, err := c.fetchRawBlock(ctx, current, child.Height-1)
 	if GetCode(err) == CodeNotFound || (err == nil && (block.Header.Hash() != child.ParentHash || block.CheckBody() != nil)) {
 		return nil, fmt.Errorf("%w: the parent of block %d is missing or does not match its hash", ErrInvalidResponse, child.Height)

@@ -12,7 +12,7 @@ const ancestorPageBlocks = 256
 
 // findVersion1Descendant returns the header of era's checkpoint if it has no history root and header
 // is in an earlier era, and otherwise nil.
-func (c *Client) findVersion1Descendant(era uint64, header *types.Header) *types.Header {
+func (c *finalityVerifier) findVersion1Descendant(era uint64, header *types.Header) *types.Header {
 	checkpoint, err := c.config.Verifier.ExportCheckpoint(era)
 	if err != nil || checkpoint.Header == nil || checkpoint.Header.Rules().HasHistoryRoot || header.Era() >= era || header.Height > checkpoint.Header.Height {
 		return nil
@@ -21,7 +21,7 @@ func (c *Client) findVersion1Descendant(era uint64, header *types.Header) *types
 }
 
 // verifyAncestor checks that the parent hashes lead from the trusted descendant to header.
-func (c *Client) verifyAncestor(ctx context.Context, current *attempt, descendant, header *types.Header) error {
+func (c *finalityVerifier) verifyAncestor(ctx context.Context, current *attempt, descendant, header *types.Header) error {
 	height, hash := descendant.Height, descendant.Hash()
 	for cachedHeight := (header.Height + ancestorPageBlocks - 1) / ancestorPageBlocks * ancestorPageBlocks; cachedHeight < height; cachedHeight += ancestorPageBlocks {
 		if cachedHash, isCached := current.ancestorHashes.Load(cachedHeight); isCached {
@@ -30,7 +30,7 @@ func (c *Client) verifyAncestor(ctx context.Context, current *attempt, descendan
 	}
 	for height > header.Height {
 		blockCount := min(height-header.Height, ancestorPageBlocks)
-		page, err := fetchJSON[BlockList](ctx, c, current, request{path: fmt.Sprintf("/v1/blocks?cursor=%d&limit=%d", height+1, blockCount)})
+		page, err := fetchJSON[BlockList](ctx, c.nodePool, current, request{path: fmt.Sprintf("/v1/blocks?cursor=%d&limit=%d", height+1, blockCount)})
 		if err != nil {
 			return err
 		}

@@ -258,7 +258,7 @@ func (p *balanceProver) reconcileState(ctx context.Context, header *types.Header
 	scope := newEntryScope(query)
 	scope.minHeight, claimed.amounts = header.Height+1, slices.Clone(claimed.amounts)
 	for entryCount := 0; entryCount < maxReconciledEntries; {
-		page, err := getJSON[EntryList](ctx, c, "/v1/entries?%s", query.encode())
+		page, err := getJSON[EntryList](ctx, c.nodePool, "/v1/entries?%s", query.encode())
 		if err != nil {
 			return false, err
 		}

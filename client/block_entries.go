@@ -37,7 +37,7 @@ func groupUnprovenByHeight(entries []Entry, positions []itemPosition) map[uint64
 
 // locateInDenseBlocks applies locateInBlock to each dense block, which saves one lookup per payer.
 // A node serves few block downloads at once, so they are sequential.
-func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, positions []itemPosition, scope *entryScope) error {
+func (c *entryVerifier) locateInDenseBlocks(ctx context.Context, entries []Entry, positions []itemPosition, scope *entryScope) error {
 	for height, indexes := range groupUnprovenByHeight(entries, positions) {
 		// Every node that has extended kinds serves item proofs, which are smaller unless details need a proof too.
 		entryCount := 0
@@ -64,7 +64,7 @@ func (c *Client) locateInDenseBlocks(ctx context.Context, entries []Entry, posit
 	return nil
 }
 
-func (c *Client) fetchProvenBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
+func (c *entryVerifier) fetchProvenBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
 	current.minHeight = height
 	header, err := c.fetchSharedHeader(ctx, current, height)
 	if err != nil {
@@ -81,7 +81,7 @@ func (c *Client) fetchProvenBlock(ctx context.Context, current *attempt, height 
 }
 
 // locateInBlock compares the entries at indexes, which ascend within one block, with that block, and sets their positions.
-func (c *Client) locateInBlock(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
+func (c *entryVerifier) locateInBlock(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
 	height := entries[indexes[0]].Height
 	block, err := c.fetchProvenBlock(ctx, current, height)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 const stepsPathFormat = "/v1/steps?from_era=%d"
 
 // followSets advances the client's own verifier.
-func (c *Client) followSets(ctx context.Context, current *attempt) error {
+func (c *finalityVerifier) followSets(ctx context.Context, current *attempt) error {
 	return runExclusively(ctx, c.checkpointSemaphore, func() error {
 		return c.advanceVerifier(ctx, current, c.config.Verifier, func(checkpoint *verify.Checkpoint) {
 			c.raiseVerifiedHeight(checkpoint.Header.Height)
@@ -23,10 +23,10 @@ func (c *Client) followSets(ctx context.Context, current *attempt) error {
 }
 
 // advanceVerifier adds the steps to the node's current validator set.
-func (c *Client) advanceVerifier(ctx context.Context, current *attempt, verifier *verify.Verifier, onAdvance func(*verify.Checkpoint)) error {
+func (c *finalityVerifier) advanceVerifier(ctx context.Context, current *attempt, verifier *verify.Verifier, onAdvance func(*verify.Checkpoint)) error {
 	for {
 		era := verifier.LatestEra()
-		page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, era)
+		page, err := fetchProof[StepList](ctx, c.nodePool, current, stepsPathFormat, era)
 		if err != nil || page.CurrentEra <= era {
 			return err
 		}
@@ -55,7 +55,7 @@ func (c *Client) PrefetchSteps(ctx context.Context, verifier *verify.Verifier) {
 }
 
 // fetchFinalHeader returns the header that the node proves for height.
-func (c *Client) fetchFinalHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+func (c *finalityVerifier) fetchFinalHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
 	if height == 0 {
 		return new(c.config.Genesis.Header()), nil
 	}
@@ -82,7 +82,7 @@ func (c *Client) GetCheckpoint(ctx context.Context) (checkpoint *verify.Checkpoi
 	if c.config.Genesis == nil {
 		return nil, ErrNoGenesis
 	}
-	_, err = callChecked(ctx, c, "/v1/validators", nil, func(current *attempt, list *ValidatorList) (err error) {
+	_, err = callChecked(ctx, c.nodePool, "/v1/validators", nil, func(current *attempt, list *ValidatorList) (err error) {
 		if checkpoint, err = c.fetchCheckpoint(ctx, current, list.Height); err != nil {
 			return err
 		}
@@ -98,7 +98,7 @@ func (c *Client) GetCheckpoint(ctx context.Context) (checkpoint *verify.Checkpoi
 }
 
 // fetchCheckpoint has the header at height, unless a later era has started.
-func (c *Client) fetchCheckpoint(ctx context.Context, current *attempt, height uint64) (*verify.Checkpoint, error) {
+func (c *finalityVerifier) fetchCheckpoint(ctx context.Context, current *attempt, height uint64) (*verify.Checkpoint, error) {
 	if err := c.followSets(ctx, current); err != nil {
 		return nil, err
 	}

@@ -20,7 +20,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"marlowe.example/marrow/internal/base/recentset"
 	"marlowe.example/marrow/internal/base/throttle"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -86,40 +85,17 @@ type Config struct {
 
 // Client calls the nodes of one network. It is safe for concurrent use.
 type Client struct {
-	config      Config
-	genesisHash types.Hash
-	// networkHash is the genesis hash that every node must name.
-	networkHash atomic.Pointer[types.Hash]
-	endpoints   []*endpoint
-	// preferredIndex is the index of the endpoint that calls try first.
-	preferredIndex    atomic.Int32
-	failbackCheckedAt atomic.Pointer[time.Time]
-	outage            outageMonitor
-	// Reads succeed while submissions are refused, so they have their own throttle.
-	readThrottle    *throttle.Throttle
-	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]
-	refusedCalls    atomic.Pointer[recentset.Set]
-	// verifiedHeight is the highest height with a verified finality proof. No
-	// node below it answers this client, so a failover never undoes a transfer.
-	verifiedHeight atomic.Uint64
+	entryVerifier
+	genesisHash    types.Hash
 	blockTimeCheck atomic.Pointer[blockTimeCheck]
 	// version5Activation is nil until the network is known to have version 5.
 	version5Activation atomic.Pointer[Version5Activation]
 	// hasItemKinds selects the transaction format. Unlike version5Activation, it can rest on a node's word.
 	hasItemKinds atomic.Bool
-	// hasItemProofs is set if the last call of locateByItemProofs got all its proofs.
-	hasItemProofs atomic.Bool
-	// finalityProofs is keyed by the proofs' JSON.
-	finalityProofs *lru.Cache[string, *sharedResult[types.FinalityProof]]
-	chainProofs    *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
-	// finalHeaders is keyed by height.
-	finalHeaders *lru.Cache[uint64, *sharedResult[types.Header]]
-	// scannedBlocks is keyed by block hash, and holds the longest scan.
-	scannedBlocks *lru.Cache[types.Hash, *sharedResult[scannedBlock]]
+	chainProofs  *lru.Cache[chainProofKey, *sharedResult[ChainProof]]
 	// getGenesisVerifier returns the verifier that checks receipts for third parties.
-	getGenesisVerifier  func() *verify.Verifier
-	checkpointSemaphore chan struct{}
-	finalWatchers       finalWatchers
+	getGenesisVerifier func() *verify.Verifier
+	finalWatchers      finalWatchers
 }
 
 // New validates config and returns a client. It makes no request.
@@ -131,7 +107,8 @@ func New(config Config) (*Client, error) {
 	if config.Transport == nil {
 		config.Transport = NewTransport(config.RootCAs)
 	}
-	c := &Client{config: config}
+	c := new(Client)
+	c.nodePool = &nodePool{config: config, fetchProvenHeader: c.fetchFinalHeader}
 	c.readThrottle = newThrottle(config.Genesis, true)
 	c.submitThrottles, _ = lru.New[throttleKey, *throttle.Throttle](maxSubmitThrottles) // Only a size below 1 fails.
 	for _, text := range config.URLs {

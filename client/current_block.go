@@ -75,7 +75,7 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 		advances := &advancesByNode[current.index]
 		// The attempt fails after a few slots, so that the next node is tried.
 		for deadline := time.Now().Add(maxBlockWaitSlots * slot); ; {
-			status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+			status, err := fetchJSON[Status](ctx, c.nodePool, current, request{path: statusPath})
 			if err != nil {
 				return err
 			}
@@ -118,7 +118,7 @@ func (c *Client) listEntriesBackward(ctx context.Context, encodedQuery string) (
 	minHeight, incompleteCount := c.verifiedHeight.Load(), 0
 	r := request{path: "/v1/entries?order=descending&" + encodedQuery, isUnproven: true}
 	err = c.retry(ctx, func(current *attempt) (err error) {
-		if page, err = fetchJSON[EntryList](ctx, c, current, r); GetCode(err) == CodeHistoryIncomplete {
+		if page, err = fetchJSON[EntryList](ctx, c.nodePool, current, r); GetCode(err) == CodeHistoryIncomplete {
 			if incompleteCount++; incompleteCount == len(c.endpoints) {
 				return permanentError{err}
 			}

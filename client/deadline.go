@@ -15,7 +15,7 @@ func (c *Client) SelectDeadline(ctx context.Context, duration time.Duration) (ty
 	}
 	var blockTime time.Time
 	err := c.retry(ctx, func(current *attempt) error {
-		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+		status, err := fetchJSON[Status](ctx, c.nodePool, current, request{path: statusPath})
 		if err == nil {
 			blockTime, err = c.verifyLeadingBlockTime(ctx, current, status, 0)
 		}

@@ -15,7 +15,7 @@ func (c *Client) AcceptDisputes() *Client {
 
 // handleDispute returns nil if the caller accepts an answer that the node has
 // marked as disputed. disputedHeight is 0 if the answer does not name the fork.
-func (c *Client) handleDispute(disputedHeight uint64) error {
+func (c *nodePool) handleDispute(disputedHeight uint64) error {
 	if err := c.reportDispute(disputedHeight); err != nil {
 		return permanentError{err}
 	}
@@ -23,7 +23,7 @@ func (c *Client) handleDispute(disputedHeight uint64) error {
 }
 
 // reportDispute is handleDispute for callers outside Client.retry.
-func (c *Client) reportDispute(disputedHeight uint64) error {
+func (c *nodePool) reportDispute(disputedHeight uint64) error {
 	problem := apitypes.NewDisputedProblem(disputedHeight)
 	if c.config.OnDisputed == nil {
 		return problem
@@ -32,7 +32,7 @@ func (c *Client) reportDispute(disputedHeight uint64) error {
 }
 
 // checkDispute applies handleDispute to the attempt's latest response.
-func (c *Client) checkDispute(current *attempt) error {
+func (c *nodePool) checkDispute(current *attempt) error {
 	if current.disputedHeight == 0 {
 		return nil
 	}

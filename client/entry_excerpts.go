@@ -39,7 +39,7 @@ func groupExcerptEntries(entries []Entry, positions []itemPosition, scope *entry
 }
 
 // verifyByExcerpts proves the entries of groupExcerptEntries.
-func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesByHeight map[uint64][]int, positions []itemPosition) error {
+func (c *entryVerifier) verifyByExcerpts(ctx context.Context, entries []Entry, indexesByHeight map[uint64][]int, positions []itemPosition) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentEntryLookups)
 	for _, indexes := range indexesByHeight {
@@ -62,7 +62,7 @@ func (c *Client) verifyByExcerpts(ctx context.Context, entries []Entry, indexesB
 }
 
 // fetchExcerpt returns the verified header of the block at height, and an excerpt whose parts belong to it.
-func (c *Client) fetchExcerpt(
+func (c *entryVerifier) fetchExcerpt(
 	ctx context.Context, current *attempt, height uint64, entryIndexes []uint32,
 ) (*types.Header, *types.BlockExcerpt, error) {
 	current.minHeight = height
@@ -86,7 +86,7 @@ func (c *Client) fetchExcerpt(
 }
 
 // matchExcerpt proves the entries at the first provenCount of indexes, at least one, with one excerpt of their block.
-func (c *Client) matchExcerpt(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) (provenCount int, err error) {
+func (c *entryVerifier) matchExcerpt(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) (provenCount int, err error) {
 	var entryIndexes []uint32
 	height, hasExtendedKind := entries[indexes[0]].Height, false
 	indexes = indexes[:min(len(indexes), apitypes.MaxExcerptEntries)]

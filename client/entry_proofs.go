@@ -22,11 +22,13 @@ const (
 	downloadWeight = 16
 )
 
-func (c *Client) verifiesEntries() bool { return c.config.Genesis != nil && !c.config.SkipsEntryProofs }
+func (c *entryVerifier) verifiesEntries() bool {
+	return c.config.Genesis != nil && !c.config.SkipsEntryProofs
+}
 
 // followVerified passes to handle, in order, the entries that follow produces, once they are verified.
 // It verifies those that have arrived in batches, and returns the error of follow after the last one.
-func (c *Client) followVerified(ctx context.Context, scope *entryScope, handle func(*Entry) error, follow func(context.Context, func(*Entry) error) error) error {
+func (c *entryVerifier) followVerified(ctx context.Context, scope *entryScope, handle func(*Entry) error, follow func(context.Context, func(*Entry) error) error) error {
 	if !c.verifiesEntries() {
 		return follow(ctx, handle)
 	}
@@ -49,7 +51,7 @@ func (c *Client) followVerified(ctx context.Context, scope *entryScope, handle f
 	return cmp.Or(err, producer.Wait())
 }
 
-func (c *Client) handleVerified(ctx context.Context, scope *entryScope, unverified <-chan Entry, handle func(*Entry) error) error {
+func (c *entryVerifier) handleVerified(ctx context.Context, scope *entryScope, unverified <-chan Entry, handle func(*Entry) error) error {
 	for first := range unverified {
 		entries, hasItemProofs := []Entry{first}, c.hasItemProofs.Load()
 		for remainingCount, blockCount := len(unverified), 1; remainingCount > 0 && blockCount < maxBlocksPerBatch; remainingCount-- {
@@ -80,7 +82,7 @@ type itemPosition struct {
 }
 
 // verifyEntries proves each of entries, and that they continue scope, which it advances.
-func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
+func (c *entryVerifier) verifyEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
 	for index := range entries {
 		if err := scope.acceptEntry(&entries[index]); err != nil {
 			return markInvalid(err)
@@ -99,7 +101,7 @@ func (c *Client) verifyEntries(ctx context.Context, entries []Entry, scope *entr
 	return nil
 }
 
-func (c *Client) verifyAscendingEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
+func (c *entryVerifier) verifyAscendingEntries(ctx context.Context, entries []Entry, scope *entryScope) error {
 	// The height of a position is 0 until its entry is proven.
 	positions := make([]itemPosition, len(entries))
 	if err := c.locateInDenseBlocks(ctx, entries, positions, scope); err != nil {
@@ -129,7 +131,7 @@ func (c *Client) verifyAscendingEntries(ctx context.Context, entries []Entry, sc
 }
 
 // locateByReceipts applies locateTransfers to the unproven plain transfers among entries.
-func (c *Client) locateByReceipts(ctx context.Context, entries []Entry, positions []itemPosition) error {
+func (c *entryVerifier) locateByReceipts(ctx context.Context, entries []Entry, positions []itemPosition) error {
 	indexesByPayer := map[string][]int{}
 	for index := range entries {
 		if entry := &entries[index]; entry.Kind == types.EntryTransfer && entry.ItemKind == 0 && positions[index].height == 0 {
@@ -164,7 +166,7 @@ func splitIntoLookups(entries []Entry, indexes []int) (chunks [][]int) {
 
 // locateTransfers sets the proven positions of the entries at indexes, which have one payer. It leaves to
 // locateInBlock an ID that a block has repeated after execution forgot it, and an index that penalties have shifted.
-func (c *Client) locateTransfers(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
+func (c *entryVerifier) locateTransfers(ctx context.Context, current *attempt, entries []Entry, indexes []int, positions []itemPosition) error {
 	query := LookupRequest{Member: entries[indexes[0]].From.Member}
 	for _, index := range indexes {
 		query.IDs = append(query.IDs, entries[index].ID)
@@ -202,8 +204,8 @@ func newUnprovenEntryError(entry *Entry) error {
 }
 
 // readEntryList returns the page at path, with its entries verified.
-func (c *Client) readEntryList(ctx context.Context, path string, scope *entryScope) (*EntryList, error) {
-	list, err := callChecked[EntryList](ctx, c, path, nil, nil)
+func (c *entryVerifier) readEntryList(ctx context.Context, path string, scope *entryScope) (*EntryList, error) {
+	list, err := callChecked[EntryList](ctx, c.nodePool, path, nil, nil)
 	if err == nil && c.verifiesEntries() {
 		err = c.verifyEntries(ctx, list.Entries, scope)
 	}

@@ -96,7 +96,7 @@ func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, 
 // ListEventsBackward is ListEvents with the newest event first, and without counts. query.Cursor selects the events before it.
 func (c *Client) ListEventsBackward(ctx context.Context, query EventQuery) (*EntryList, error) {
 	query.Cursor, _, _ = strings.Cut(query.Cursor, countSeparator)
-	list, err := getJSON[EntryList](ctx, c, "/v1/events?order=descending&%s", query.encode())
+	list, err := getJSON[EntryList](ctx, c.nodePool, "/v1/events?order=descending&%s", query.encode())
 	if err != nil || !c.verifiesEntries() {
 		return list, err
 	}

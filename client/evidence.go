@@ -31,7 +31,7 @@ func submitDocuments[T any](ctx context.Context, c *Client, documents []T, build
 			if err != nil {
 				return permanentError{err}
 			}
-			response, err := fetchJSON[EvidenceResponse](ctx, c, current, request{path: "/v1/evidence", body: body})
+			response, err := fetchJSON[EvidenceResponse](ctx, c.nodePool, current, request{path: "/v1/evidence", body: body})
 			if err != nil {
 				return err
 			}

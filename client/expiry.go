@@ -57,7 +57,7 @@ func (c *Client) checkBlockTime(ctx context.Context) (*blockTimeCheck, error) {
 // It also updates hasItemKinds.
 func (c *Client) fetchLeadingBlockTime(ctx context.Context) (blockTime time.Time, err error) {
 	err = c.retry(ctx, func(current *attempt) error {
-		status, err := fetchJSON[Status](ctx, c, current, request{path: statusPath})
+		status, err := fetchJSON[Status](ctx, c.nodePool, current, request{path: statusPath})
 		if err == nil {
 			if status.MinClientVersion.Rules().HasItemKinds {
 				c.hasItemKinds.Store(true)

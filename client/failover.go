@@ -95,14 +95,14 @@ func WithSingleInheritedAnswer(ctx context.Context) context.Context {
 type permanentError struct{ error }
 
 // retry is retryWithThrottle for a call that is not a submission.
-func (c *Client) retry(ctx context.Context, try func(*attempt) error) error {
+func (c *nodePool) retry(ctx context.Context, try func(*attempt) error) error {
 	return c.retryWithThrottle(ctx, c.readThrottle, 1, try)
 }
 
 // retryWithThrottle calls try on one node after another until it succeeds, fails
 // permanently or ctx ends. The first pass over several nodes skips those that
 // are not ready. cost is what a retry after the problem overloaded counts in retries.
-func (c *Client) retryWithThrottle(
+func (c *nodePool) retryWithThrottle(
 	ctx context.Context, retries *throttle.Throttle, cost float64, try func(*attempt) error,
 ) error {
 	nodeCount, index := len(c.endpoints), c.avoidFullSubstitute(c.selectFirstNode())
@@ -187,7 +187,7 @@ func (c *Client) retryWithThrottle(
 
 // selectFirstNode returns the index at which a call starts. After a failover, it checks
 // in the background whether the first node is usable again.
-func (c *Client) selectFirstNode() int {
+func (c *nodePool) selectFirstNode() int {
 	index := c.preferredIndex.Load()
 	if index != 0 && c.config.Genesis != nil {
 		checkedAt := c.failbackCheckedAt.Load()
@@ -199,7 +199,7 @@ func (c *Client) selectFirstNode() int {
 }
 
 // avoidFullSubstitute replaces index by one of the next nodes if its node is not the first, and has maxSubstituteBytes open.
-func (c *Client) avoidFullSubstitute(index int) int {
+func (c *nodePool) avoidFullSubstitute(index int) int {
 	if index == 0 || c.endpoints[index].openBytes.Load() < maxSubstituteBytes {
 		return index
 	}
@@ -212,7 +212,7 @@ func (c *Client) avoidFullSubstitute(index int) int {
 	return index
 }
 
-func (c *Client) tryFailback() {
+func (c *nodePool) tryFailback() {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	if c.hasProvenHeight(ctx, c.endpoints[0], c.verifiedHeight.Load()) {
@@ -221,7 +221,7 @@ func (c *Client) tryFailback() {
 }
 
 // selectNextNode returns the index to try after failed has returned err.
-func (c *Client) selectNextNode(failed *endpoint, failureCount int, err error) int {
+func (c *nodePool) selectNextNode(failed *endpoint, failureCount int, err error) int {
 	// The stall is the node's claim, so it postpones a failover only maxStalledRepeats times.
 	if errors.Is(err, ErrPending) && failed.probe.isNetworkStalled.Load() && failureCount%(maxStalledRepeats+1) != 0 {
 		return failed.index

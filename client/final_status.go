@@ -66,7 +66,7 @@ func (c *Client) verifyIDConflicts(ctx context.Context, current *attempt, items 
 
 // verifyExpiredLookups checks each status expired. Without the caller's expiry it
 // cannot, and replaces the status by unknown.
-func (c *Client) verifyExpiredLookups(ctx context.Context, current *attempt, query LookupRequest, lookups []Lookup) error {
+func (c *entryVerifier) verifyExpiredLookups(ctx context.Context, current *attempt, query LookupRequest, lookups []Lookup) error {
 	expired, height := expiryGroups{}, uint64(0)
 	for index := range lookups {
 		switch lookup := &lookups[index]; {

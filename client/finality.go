@@ -63,7 +63,7 @@ func runExclusively(ctx context.Context, semaphore chan struct{}, run func() err
 }
 
 // verifyEncodedFinality decodes and verifies a finality proof, once per distinct encoding.
-func (c *Client) verifyEncodedFinality(ctx context.Context, current *attempt, encoded []byte) (*types.FinalityProof, error) {
+func (c *finalityVerifier) verifyEncodedFinality(ctx context.Context, current *attempt, encoded []byte) (*types.FinalityProof, error) {
 	return computeShared(ctx, c.finalityProofs, string(encoded), func() (*types.FinalityProof, error) {
 		proof := new(types.FinalityProof)
 		if err := verify.DecodeStrict(encoded, proof); err != nil {
@@ -75,7 +75,7 @@ func (c *Client) verifyEncodedFinality(ctx context.Context, current *attempt, en
 
 // verifyFinalityList is verifyEncodedFinality for the proofCount proofs of one response. Each block of an earlier
 // era needs a request, so they run concurrently, and the call's next attempt repeats none that has succeeded.
-func (c *Client) verifyFinalityList(ctx context.Context, current *attempt, proofCount int, getEncoded func(index int) []byte) (proofs []*types.FinalityProof, err error) {
+func (c *finalityVerifier) verifyFinalityList(ctx context.Context, current *attempt, proofCount int, getEncoded func(index int) []byte) (proofs []*types.FinalityProof, err error) {
 	proofs = make([]*types.FinalityProof, proofCount)
 	if proofCount == 1 {
 		proofs[0], err = c.verifyEncodedFinality(ctx, current, getEncoded(0))
@@ -114,7 +114,7 @@ func (c *Client) verifyFinalityList(ctx context.Context, current *attempt, proof
 
 // verifyFinality returns what it has verified of proof. It trusts only the newest
 // validator set, because the keys of an earlier one may have been withdrawn.
-func (c *Client) verifyFinality(ctx context.Context, current *attempt, proof *types.FinalityProof) (*types.FinalityProof, error) {
+func (c *finalityVerifier) verifyFinality(ctx context.Context, current *attempt, proof *types.FinalityProof) (*types.FinalityProof, error) {
 	verifier := c.config.Verifier
 	if proof.Header.Era() > verifier.LatestEra() {
 		if err := c.followSets(ctx, current); err != nil {
@@ -153,7 +153,7 @@ func (c *Client) VerifyFinality(ctx context.Context, proof *types.FinalityProof)
 	})
 }
 
-func (c *Client) raiseVerifiedHeight(height uint64) {
+func (c *finalityVerifier) raiseVerifiedHeight(height uint64) {
 	for {
 		if known := c.verifiedHeight.Load(); known >= height || c.verifiedHeight.CompareAndSwap(known, height) {
 			return
@@ -162,7 +162,7 @@ func (c *Client) raiseVerifiedHeight(height uint64) {
 }
 
 // fetchProof is fetchJSON for a proof. Its memory is proportional to the response.
-func fetchProof[T any](ctx context.Context, c *Client, current *attempt, pathFormat string, arguments ...any) (*T, error) {
+func fetchProof[T any](ctx context.Context, c *nodePool, current *attempt, pathFormat string, arguments ...any) (*T, error) {
 	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf(pathFormat, arguments...)})
 	if err != nil {
 		return nil, err
@@ -172,8 +172,8 @@ func fetchProof[T any](ctx context.Context, c *Client, current *attempt, pathFor
 }
 
 // fetchChainProof returns a proof of header that verifier has accepted from fromEra.
-func (c *Client) fetchChainProof(ctx context.Context, current *attempt, verifier *verify.Verifier, fromEra uint64, header *types.Header) (*ChainProof, error) {
-	proof, err := fetchProof[ChainProof](ctx, c, current, "/v1/blocks/%d/proof?from_era=%d", header.Height, fromEra)
+func (c *finalityVerifier) fetchChainProof(ctx context.Context, current *attempt, verifier *verify.Verifier, fromEra uint64, header *types.Header) (*ChainProof, error) {
+	proof, err := fetchProof[ChainProof](ctx, c.nodePool, current, "/v1/blocks/%d/proof?from_era=%d", header.Height, fromEra)
 	if GetCode(err) == CodeNotFound || (err == nil && *proof.Finality.ProvenHeader() != *header) {
 		return nil, fmt.Errorf("%w: block %v is not the node's block %d", ErrInvalidResponse, header.Hash(), header.Height)
 	} else if err != nil {
@@ -184,8 +184,8 @@ func (c *Client) fetchChainProof(ctx context.Context, current *attempt, verifier
 
 // fetchSetProof returns a proof from the steps to the current set, which a node has
 // before it has backfilled the block. It returns nil unless verifier accepts it.
-func (c *Client) fetchSetProof(ctx context.Context, current *attempt, verifier *verify.Verifier, finality *types.FinalityProof) *ChainProof {
-	page, err := fetchProof[StepList](ctx, c, current, stepsPathFormat, verifier.RootEra())
+func (c *finalityVerifier) fetchSetProof(ctx context.Context, current *attempt, verifier *verify.Verifier, finality *types.FinalityProof) *ChainProof {
+	page, err := fetchProof[StepList](ctx, c.nodePool, current, stepsPathFormat, verifier.RootEra())
 	if err != nil || verifier.VerifyBlock(0, finality, page.Steps) != nil {
 		return nil
 	}

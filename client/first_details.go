@@ -21,7 +21,7 @@ type detailsByItem map[uint32]types.Ciphertext
 
 // verifyFirstDetails proves the details of the later outcomes among entries, which are in their payments' first blocks.
 // All other fields of entries are proven, and positions has their leaves.
-func (c *Client) verifyFirstDetails(ctx context.Context, entries []Entry, positions []itemPosition, scope *entryScope) error {
+func (c *entryVerifier) verifyFirstDetails(ctx context.Context, entries []Entry, positions []itemPosition, scope *entryScope) error {
 	claimsByHeight := map[uint64]detailsByItem{}
 	for index := range entries {
 		entry := &entries[index]
@@ -59,7 +59,7 @@ func (c *Client) verifyFirstDetails(ctx context.Context, entries []Entry, positi
 	return group.Wait()
 }
 
-func (c *Client) matchDetailsProofs(ctx context.Context, current *attempt, height uint64, claims detailsByItem) error {
+func (c *entryVerifier) matchDetailsProofs(ctx context.Context, current *attempt, height uint64, claims detailsByItem) error {
 	for indexes := range slices.Chunk(slices.Sorted(maps.Keys(claims)), apitypes.MaxExcerptEntries) {
 		header, excerpt, err := c.fetchExcerpt(ctx, current, height, indexes)
 		if err != nil {
@@ -80,7 +80,7 @@ func (c *Client) matchDetailsProofs(ctx context.Context, current *attempt, heigh
 	return nil
 }
 
-func (c *Client) matchBlockDetails(ctx context.Context, current *attempt, height uint64, claims detailsByItem) error {
+func (c *entryVerifier) matchBlockDetails(ctx context.Context, current *attempt, height uint64, claims detailsByItem) error {
 	block, err := c.fetchProvenBlock(ctx, current, height)
 	if err != nil {
 		return err

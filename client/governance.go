@@ -23,17 +23,17 @@ type (
 
 // ListProposals returns every undecided proposal, and the latest decided ones.
 func (c *Client) ListProposals(ctx context.Context) (*ProposalList, error) {
-	return getJSON[ProposalList](ctx, c, "/v1/proposals")
+	return getJSON[ProposalList](ctx, c.nodePool, "/v1/proposals")
 }
 
 // GetProposal returns one of ListProposals, with the members that have not voted for it.
 func (c *Client) GetProposal(ctx context.Context, number uint64) (*ProposalDetail, error) {
-	return getJSON[ProposalDetail](ctx, c, "/v1/proposals/%d", number)
+	return getJSON[ProposalDetail](ctx, c.nodePool, "/v1/proposals/%d", number)
 }
 
 // GetProtocol returns the protocol version and the parameters of the next block.
 func (c *Client) GetProtocol(ctx context.Context) (*Protocol, error) {
-	return getJSON[Protocol](ctx, c, "/v1/protocol")
+	return getJSON[Protocol](ctx, c.nodePool, "/v1/protocol")
 }
 
 // ExecuteApproved is Execute for a transaction that enough holders of a threshold key

@@ -23,7 +23,7 @@ const maxCommittingBlockLead = time.Hour
 
 // locateByItemProofs proves the unproven transfers among entries against the header of the last one, with one
 // finality proof. It leaves to locateByReceipts those that the node or the protocol version cannot prove like that.
-func (c *Client) locateByItemProofs(ctx context.Context, entries []Entry, positions []itemPosition) error {
+func (c *entryVerifier) locateByItemProofs(ctx context.Context, entries []Entry, positions []itemPosition) error {
 	var unproven []int
 	for index := range entries {
 		if entries[index].HasItem() && positions[index].height == 0 {
@@ -59,7 +59,7 @@ func (c *Client) locateByItemProofs(ctx context.Context, entries []Entry, positi
 
 // fetchItemProof returns the verified proof of the entries at indexes, or nil if the block at historyHeight
 // cannot prove them.
-func (c *Client) fetchItemProof(
+func (c *entryVerifier) fetchItemProof(
 	ctx context.Context, current *attempt, entries []Entry, indexes []int, historyHeight uint64,
 ) (proof itemproof.Proof, _ error) {
 	current.minHeight = historyHeight
@@ -92,7 +92,7 @@ func (c *Client) fetchItemProof(
 }
 
 // matchItemProof sets the positions of the entries at indexes that have the leaves of a verified proof.
-func (c *Client) matchItemProof(
+func (c *entryVerifier) matchItemProof(
 	ctx context.Context, proof itemproof.Proof, entries []Entry, indexes []int, positions []itemPosition,
 ) {
 	for _, block := range proof {

@@ -47,12 +47,12 @@ func (c *Client) LookupOutcomes(ctx context.Context, query LookupRequest) ([]Loo
 }
 
 // fetchLookups makes one lookup request, and returns its verified answers.
-func (c *Client) fetchLookups(ctx context.Context, current *attempt, query LookupRequest) ([]Lookup, error) {
+func (c *entryVerifier) fetchLookups(ctx context.Context, current *attempt, query LookupRequest) ([]Lookup, error) {
 	body, err := json.Marshal(query)
 	if err != nil {
 		return nil, permanentError{err}
 	}
-	response, err := fetchJSON[LookupResponse](ctx, c, current, request{path: "/v1/outcomes", body: body, isUnproven: true})
+	response, err := fetchJSON[LookupResponse](ctx, c.nodePool, current, request{path: "/v1/outcomes", body: body, isUnproven: true})
 	if err == nil {
 		err = c.checkDispute(current)
 	}
@@ -66,7 +66,7 @@ func (c *Client) fetchLookups(ctx context.Context, current *attempt, query Looku
 }
 
 // verifyLookups checks that response answers query, and sets its receipts' finality proofs.
-func (c *Client) verifyLookups(ctx context.Context, current *attempt, query LookupRequest, response *LookupResponse) error {
+func (c *entryVerifier) verifyLookups(ctx context.Context, current *attempt, query LookupRequest, response *LookupResponse) error {
 	if len(response.Lookups) != len(query.IDs) {
 		return fmt.Errorf("%w: %d outcomes for %d IDs", ErrInvalidResponse, len(response.Lookups), len(query.IDs))
 	}
@@ -87,7 +87,7 @@ func (c *Client) verifyLookups(ctx context.Context, current *attempt, query Look
 }
 
 // verifyLookup checks that lookup answers for id of member. proofs are verified, and keyed by height.
-func (c *Client) verifyLookup(lookup *Lookup, member, id string, proofs map[uint64]*types.FinalityProof) error {
+func (c *entryVerifier) verifyLookup(lookup *Lookup, member, id string, proofs map[uint64]*types.FinalityProof) error {
 	latest, idReceipt := lookup.Receipt, cmp.Or(lookup.SecondaryReceipt, lookup.Receipt)
 	needsNoReceipt := lookup.Status == types.StatusUnknown || lookup.Status == types.StatusPending || lookup.Status == types.StatusExpired
 	if idReceipt == nil && lookup.ID == id && needsNoReceipt {

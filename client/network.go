@@ -14,7 +14,7 @@ import (
 var ErrOtherNetwork = fmt.Errorf("%w: the node is on another network", ErrInvalidResponse)
 
 // checkNetwork fails if the response to r is from a node of another network.
-func (c *Client) checkNetwork(ctx context.Context, node *endpoint, r request, response *http.Response) error {
+func (c *nodePool) checkNetwork(ctx context.Context, node *endpoint, r request, response *http.Response) error {
 	if text := response.Header.Get(apitypes.GenesisHashHeader); text != "" {
 		var hash types.Hash
 		if err := hash.UnmarshalText([]byte(text)); err != nil {
@@ -36,7 +36,7 @@ func (c *Client) checkNetwork(ctx context.Context, node *endpoint, r request, re
 }
 
 // checkGenesisHash makes the first hash the expected one, unless Config.Genesis has set that.
-func (c *Client) checkGenesisHash(hash types.Hash) error {
+func (c *nodePool) checkGenesisHash(hash types.Hash) error {
 	if c.networkHash.Load() == nil {
 		c.networkHash.CompareAndSwap(nil, &hash)
 	}

@@ -66,7 +66,7 @@ func (c *Client) ListOpenPayments(ctx context.Context, query OpenPaymentQuery) (
 // readOpenPayments checks the list, except for the proofs of its payments. It returns the list with errListOutdated too.
 func (c *Client) readOpenPayments(ctx context.Context, query *OpenPaymentQuery) (*OpenPaymentList, error) {
 	minHeight := c.verifiedHeight.Load()
-	list, err := callChecked(ctx, c, "/v1/open-payments?"+query.encode(), nil, func(_ *attempt, list *OpenPaymentList) error {
+	list, err := callChecked(ctx, c.nodePool, "/v1/open-payments?"+query.encode(), nil, func(_ *attempt, list *OpenPaymentList) error {
 		if list.Height < minHeight {
 			return fmt.Errorf("%w: the payments are those of height %d, expected at least %d", ErrInvalidResponse, list.Height, minHeight)
 		}

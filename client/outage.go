@@ -48,7 +48,7 @@ type outageMonitor struct {
 
 // waitForRetry sleeps for a random part of delay, and longer in an outage. It reports whether
 // an outage has ended meanwhile. startedAt is the start of the call.
-func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedAt time.Time) (hasOutageEnded bool) {
+func (c *nodePool) waitForRetry(ctx context.Context, delay time.Duration, startedAt time.Time) (hasOutageEnded bool) {
 	monitor := &c.outage
 	monitor.mutex.Lock()
 	if monitor.waiterCount == 0 || startedAt.Before(monitor.oldestStart) {
@@ -84,7 +84,7 @@ func (c *Client) waitForRetry(ctx context.Context, delay time.Duration, startedA
 }
 
 // pollNodes runs until a node serves or ctx ends.
-func (c *Client) pollNodes(ctx context.Context) {
+func (c *nodePool) pollNodes(ctx context.Context) {
 	monitor := &c.outage
 	for round, isOutage := 0, true; isOutage && ctx.Err() == nil; round++ {
 		otherIndex := 0
@@ -103,7 +103,7 @@ func (c *Client) pollNodes(ctx context.Context) {
 }
 
 // recordService starts or ends the outage, after a poll or the success of a retry. servingIndex is -1 if no node serves.
-func (c *Client) recordService(ctx context.Context, servingIndex int) (isOutage bool) {
+func (c *nodePool) recordService(ctx context.Context, servingIndex int) (isOutage bool) {
 	monitor, now := &c.outage, time.Now()
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()
@@ -128,7 +128,7 @@ func (c *Client) recordService(ctx context.Context, servingIndex int) (isOutage 
 }
 
 // findServingNode returns 0 or otherIndex, in that order of preference, or -1 if neither node serves.
-func (c *Client) findServingNode(ctx context.Context, otherIndex int) (index int, isFirstRecovering bool) {
+func (c *nodePool) findServingNode(ctx context.Context, otherIndex int) (index int, isFirstRecovering bool) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
 	defer cancel()
 	isOtherServing := make(chan bool, 1)
@@ -152,7 +152,7 @@ func (c *Client) findServingNode(ctx context.Context, otherIndex int) (index int
 }
 
 // checkService counts any answer but the state recovering as service, so that other failures keep their usual retries.
-func (c *Client) checkService(ctx context.Context, node *endpoint) (isServing, isRecovering bool) {
+func (c *nodePool) checkService(ctx context.Context, node *endpoint) (isServing, isRecovering bool) {
 	status, err := c.fetchStatus(ctx, node)
 	if err != nil {
 		return GetCode(err) != "" || errors.Is(err, ErrInvalidResponse), false

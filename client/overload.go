@@ -40,7 +40,7 @@ func newThrottle(genesis *types.Genesis, isForRetries bool) *throttle.Throttle {
 	return throttle.New(config)
 }
 
-func (c *Client) getSubmitThrottle(key throttleKey) *throttle.Throttle {
+func (c *nodePool) getSubmitThrottle(key throttleKey) *throttle.Throttle {
 	if existing, isFound := c.submitThrottles.Get(key); isFound {
 		return existing
 	}
@@ -78,7 +78,7 @@ func describeLoad(transactions []*outgoing) submissionLoad {
 
 // locateRefusal returns the entry that is present if the last call that started with first has ended as overloaded.
 // Until isOverloaded has been true once, that is the zero value.
-func (c *Client) locateRefusal(first *outgoing, isOverloaded bool) recentset.Entry {
+func (c *nodePool) locateRefusal(first *outgoing, isOverloaded bool) recentset.Entry {
 	if isOverloaded && c.refusedCalls.Load() == nil {
 		c.refusedCalls.CompareAndSwap(nil, recentset.New(refusalSlotCount))
 	}
@@ -90,7 +90,7 @@ func (c *Client) locateRefusal(first *outgoing, isOverloaded bool) recentset.Ent
 
 // throttleNewRequest calls send, unless the attempt is a new request beyond what its node admits. It then fails as the
 // node would. A retry has waited for its own throttle, and a node admits the repeat of a pending request.
-func (c *Client) throttleNewRequest(current *attempt, load submissionLoad, send func() error) error {
+func (c *nodePool) throttleNewRequest(current *attempt, load submissionLoad, send func() error) error {
 	if current.followsOverload || current.followsAdmission || load.hasOperation {
 		return send()
 	}

@@ -53,7 +53,7 @@ type probeCache struct {
 
 // checkNode returns the reason to abandon the requests that node holds, or nil. A stall of the
 // whole network is no such reason: repeating the requests elsewhere would only add load.
-func (c *Client) checkNode(node *endpoint) error {
+func (c *nodePool) checkNode(node *endpoint) error {
 	node.probe.mutex.Lock()
 	defer node.probe.mutex.Unlock()
 	if time.Now().After(node.probe.validUntil) {
@@ -80,7 +80,7 @@ func (p *probeCache) recordStatus(status *Status, slot time.Duration) time.Durat
 }
 
 // probeNode also returns the time until the node's next block is overdue.
-func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict error) {
+func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict error) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	isNetworkStalled := false
@@ -132,7 +132,7 @@ func (c *Client) probeNode(node *endpoint) (validity time.Duration, verdict erro
 
 // fetchProbedStatus returns a *behindError if node is isolated and another is ready. If another is
 // ready, it also waits for only half of probeTimeout.
-func (c *Client) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status, error) {
+func (c *nodePool) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(probeTimeout/2, func() {
@@ -153,13 +153,13 @@ func (c *Client) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status
 	return status, nil
 }
 
-func (c *Client) fetchStatus(ctx context.Context, node *endpoint) (*Status, error) {
+func (c *nodePool) fetchStatus(ctx context.Context, node *endpoint) (*Status, error) {
 	return fetchJSON[Status](ctx, c, &attempt{endpoint: node, isProbe: true}, request{path: statusPath})
 }
 
 // findNodeAhead asks comparedCount nodes after node for a block at minHeight or above.
 // It verifies the proof, so that no node can attract the client with a false height.
-func (c *Client) findNodeAhead(node *endpoint, minHeight uint64, comparedCount int) *behindError {
+func (c *nodePool) findNodeAhead(node *endpoint, minHeight uint64, comparedCount int) *behindError {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout/2)
 	defer cancel()
 	offsets := rand.Perm(min(len(c.endpoints)-1, maxCandidateNodes))
@@ -184,7 +184,7 @@ func (c *Client) findNodeAhead(node *endpoint, minHeight uint64, comparedCount i
 
 // hasProvenHeight reports whether node is ready, is not isolated, and proves a block at minHeight or above.
 // Without Config.Genesis, the node's claim counts, as in every other answer.
-func (c *Client) hasProvenHeight(ctx context.Context, node *endpoint, minHeight uint64) bool {
+func (c *nodePool) hasProvenHeight(ctx context.Context, node *endpoint, minHeight uint64) bool {
 	status, err := c.fetchStatus(ctx, node)
 	if err != nil || !status.IsReady || status.IsIsolated || status.Finalized.Height < minHeight {
 		return false
@@ -192,6 +192,6 @@ func (c *Client) hasProvenHeight(ctx context.Context, node *endpoint, minHeight 
 	if c.config.Genesis == nil || minHeight == 0 {
 		return c.checkGenesisHash(status.GenesisHash) == nil
 	}
-	header, err := c.fetchFinalHeader(ctx, &attempt{endpoint: node, isProbe: true}, status.Finalized.Height)
+	header, err := c.fetchProvenHeader(ctx, &attempt{endpoint: node, isProbe: true}, status.Finalized.Height)
 	return err == nil && header.Height >= minHeight
 }

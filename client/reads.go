@@ -23,13 +23,13 @@ func formatFinalityPath(height uint64) string { return fmt.Sprintf("/v1/blocks/%
 
 // GetStatus returns the status of the first ready node, or else of any that answers.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return callChecked(ctx, c, statusPath, nil, func(_ *attempt, status *Status) error { return c.checkGenesisHash(status.GenesisHash) })
+	return callChecked(ctx, c.nodePool, statusPath, nil, func(_ *attempt, status *Status) error { return c.checkGenesisHash(status.GenesisHash) })
 }
 
 // GetGenesis returns the node's genesis. Receipts verified against it are only
 // as trustworthy as that node.
 func (c *Client) GetGenesis(ctx context.Context) (*types.Genesis, error) {
-	return callChecked(ctx, c, "/v1/genesis", nil, func(_ *attempt, genesis *types.Genesis) error { return markInvalid(genesis.Validate()) })
+	return callChecked(ctx, c.nodePool, "/v1/genesis", nil, func(_ *attempt, genesis *types.Genesis) error { return markInvalid(genesis.Validate()) })
 }
 
 // GetBalance returns an account's finalized balance. With Config.Genesis, it fails
@@ -48,7 +48,7 @@ func (c *Client) readBalance(ctx context.Context, account types.Account, height 
 	if height != nil {
 		path += fmt.Sprintf("?height=%d", *height)
 	}
-	claimed, err := callChecked(ctx, c, path, nil, func(_ *attempt, claimed *Balance) error { return checkHeight(claimed.Height, height) })
+	claimed, err := callChecked(ctx, c.nodePool, path, nil, func(_ *attempt, claimed *Balance) error { return checkHeight(claimed.Height, height) })
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,7 @@ func (c *Client) readBalancePages(ctx context.Context, member string, height *ui
 			query.Set("height", strconv.FormatUint(*height, 10))
 		}
 		query.Set("cursor", strconv.Itoa(len(all.Balances)))
-		page, err := callChecked(ctx, c, formatMemberPath(member)+"/balances?"+query.Encode(), nil, func(_ *attempt, page *MemberBalances) error {
+		page, err := callChecked(ctx, c.nodePool, formatMemberPath(member)+"/balances?"+query.Encode(), nil, func(_ *attempt, page *MemberBalances) error {
 			return checkHeight(page.Height, height)
 		})
 		if err != nil {
@@ -153,7 +153,7 @@ func (c *Client) GetBalances(ctx context.Context, query BalancesRequest) (*Balan
 func (c *Client) readClaimedBalances(ctx context.Context, query BalancesRequest) (*Balances, error) {
 	all := &Balances{Balances: make([]string, 0, len(query.Accounts))}
 	for query.Accounts = range slices.Chunk(query.Accounts, MaxAccountsPerRequest) {
-		page, err := callChecked(ctx, c, "/v1/balances", query, func(_ *attempt, page *Balances) error {
+		page, err := callChecked(ctx, c.nodePool, "/v1/balances", query, func(_ *attempt, page *Balances) error {
 			return cmp.Or(checkHeight(page.Height, query.Height), checkCount("balances", len(page.Balances), len(query.Accounts)))
 		})
 		if err != nil {
@@ -174,38 +174,38 @@ func checkCount(field string, actual, expected int) error {
 
 // ListMembers returns all members.
 func (c *Client) ListMembers(ctx context.Context) (*MemberList, error) {
-	return getJSON[MemberList](ctx, c, "/v1/members")
+	return getJSON[MemberList](ctx, c.nodePool, "/v1/members")
 }
 
 // GetMember returns one member.
 func (c *Client) GetMember(ctx context.Context, name string) (*MemberDetail, error) {
-	return getJSON[MemberDetail](ctx, c, "%s", formatMemberPath(name))
+	return getJSON[MemberDetail](ctx, c.nodePool, "%s", formatMemberPath(name))
 }
 
 // ListValidators returns every validator ever registered, by index.
 func (c *Client) ListValidators(ctx context.Context) (*ValidatorList, error) {
-	return getJSON[ValidatorList](ctx, c, "/v1/validators")
+	return getJSON[ValidatorList](ctx, c.nodePool, "/v1/validators")
 }
 
 // ListObservers returns the registered observers.
 func (c *Client) ListObservers(ctx context.Context) (*ObserverList, error) {
-	return getJSON[ObserverList](ctx, c, "/v1/observers")
+	return getJSON[ObserverList](ctx, c.nodePool, "/v1/observers")
 }
 
 // ListBlocks returns a page of blocks, newest first. An empty cursor starts at
 // the latest block, and limit 0 selects the node's default.
 func (c *Client) ListBlocks(ctx context.Context, cursor string, limit int) (*BlockList, error) {
-	return getJSON[BlockList](ctx, c, "/v1/blocks?%s", EntryQuery{Cursor: cursor, Limit: limit}.encode())
+	return getJSON[BlockList](ctx, c.nodePool, "/v1/blocks?%s", EntryQuery{Cursor: cursor, Limit: limit}.encode())
 }
 
 // GetBlock returns a finalized block's header, votes and finality proof.
 func (c *Client) GetBlock(ctx context.Context, height uint64) (*Block, error) {
-	return getJSON[Block](ctx, c, "/v1/blocks/%d", height)
+	return getJSON[Block](ctx, c.nodePool, "/v1/blocks/%d", height)
 }
 
 // GetBlockWithPath is GetBlock with the path to the history root of the later block at historyHeight.
 func (c *Client) GetBlockWithPath(ctx context.Context, height, historyHeight uint64) (*Block, error) {
-	return getJSON[Block](ctx, c, "/v1/blocks/%d?history_height=%d", height, historyHeight)
+	return getJSON[Block](ctx, c.nodePool, "/v1/blocks/%d?history_height=%d", height, historyHeight)
 }
 
 // GetRawBlock returns a whole block, with its signed transactions and results.
@@ -217,7 +217,7 @@ func (c *Client) GetRawBlock(ctx context.Context, height uint64) (block *types.B
 	return block, err
 }
 
-func (c *Client) fetchRawBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
+func (c *finalityVerifier) fetchRawBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
 	data, err := c.fetchBytes(ctx, current, request{path: fmt.Sprintf("/v1/blocks/%d/raw", height), isDownload: true})
 	if err != nil {
 		return nil, err
@@ -231,12 +231,12 @@ func (c *Client) fetchRawBlock(ctx context.Context, current *attempt, height uin
 
 // GetFinalityProof returns the proof that the block at height is final.
 func (c *Client) GetFinalityProof(ctx context.Context, height uint64) (*types.FinalityProof, error) {
-	return getJSON[types.FinalityProof](ctx, c, "%s", formatFinalityPath(height))
+	return getJSON[types.FinalityProof](ctx, c.nodePool, "%s", formatFinalityPath(height))
 }
 
 // ListEras returns a page of era proofs that starts with the one that ends firstEra.
 func (c *Client) ListEras(ctx context.Context, firstEra uint64) (*EraList, error) {
-	return getJSON[EraList](ctx, c, "/v1/eras?from=%d", firstEra)
+	return getJSON[EraList](ctx, c.nodePool, "/v1/eras?from=%d", firstEra)
 }
 
 // EntryQuery selects entries. The zero value selects all, from the first.
@@ -299,15 +299,15 @@ func (c *Client) ListBlockEntries(ctx context.Context, height uint64, query Entr
 
 // ListPenalties returns all finalized penalties, by height.
 func (c *Client) ListPenalties(ctx context.Context) (*PenaltyList, error) {
-	return getJSON[PenaltyList](ctx, c, "/v1/penalties")
+	return getJSON[PenaltyList](ctx, c.nodePool, "/v1/penalties")
 }
 
 // ExportEvidence returns the evidence that a validator's penalty cites.
 func (c *Client) ExportEvidence(ctx context.Context, validator types.NodeID) (*types.EvidenceRecord, error) {
-	return getJSON[types.EvidenceRecord](ctx, c, "/v1/evidence/%d", validator)
+	return getJSON[types.EvidenceRecord](ctx, c.nodePool, "/v1/evidence/%d", validator)
 }
 
 // GetForkReport returns the node's fork report, or the problem not_found.
 func (c *Client) GetForkReport(ctx context.Context) (*types.ForkReport, error) {
-	return getJSON[types.ForkReport](ctx, c, "/v1/fork-report")
+	return getJSON[types.ForkReport](ctx, c.nodePool, "/v1/fork-report")
 }

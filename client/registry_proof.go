@@ -52,7 +52,7 @@ func (c *Client) readRegistryProof(ctx context.Context, check func(*types.Header
 	if c.config.Genesis == nil {
 		return ErrNoGenesis
 	}
-	_, err := callChecked(ctx, c, "/v1/registry", nil, func(current *attempt, proof *apitypes.RegistryProof) error {
+	_, err := callChecked(ctx, c.nodePool, "/v1/registry", nil, func(current *attempt, proof *apitypes.RegistryProof) error {
 		if _, err := c.verifyFinality(ctx, current, &proof.Finality); err != nil {
 			return err
 		}

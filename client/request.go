@@ -44,7 +44,7 @@ type request struct {
 }
 
 // send makes one request and passes the body of a successful response to consume.
-func (c *Client) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) (err error) {
+func (c *nodePool) send(ctx context.Context, current *attempt, r request, consume func(body io.Reader, sizeBytes int64) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
 		// HTTP/2 reports a cancellation without its cause.
@@ -87,7 +87,7 @@ func (c *Client) send(ctx context.Context, current *attempt, r request, consume 
 	return consume(monitor, response.ContentLength)
 }
 
-func (c *Client) buildRequest(ctx context.Context, current *attempt, r request) (*http.Request, error) {
+func (c *nodePool) buildRequest(ctx context.Context, current *attempt, r request) (*http.Request, error) {
 	method := http.MethodGet
 	if r.body != nil {
 		method = http.MethodPost
@@ -153,7 +153,7 @@ func (p *downloadProgress) Write(data []byte) (int, error) {
 }
 
 // fetchBytes makes one request and returns the response's body.
-func (c *Client) fetchBytes(ctx context.Context, current *attempt, r request) ([]byte, error) {
+func (c *nodePool) fetchBytes(ctx context.Context, current *attempt, r request) ([]byte, error) {
 	var buffer bytes.Buffer
 	err := c.send(ctx, current, r, func(body io.Reader, sizeBytes int64) error {
 		buffer.Grow(int(min(sizeBytes, maxPreallocatedBytes)) + bytes.MinRead)
@@ -167,7 +167,7 @@ func (c *Client) fetchBytes(ctx context.Context, current *attempt, r request) ([
 }
 
 // fetchJSON makes one request and decodes its response.
-func fetchJSON[T any](ctx context.Context, c *Client, current *attempt, r request) (*T, error) {
+func fetchJSON[T any](ctx context.Context, c *nodePool, current *attempt, r request) (*T, error) {
 	data, err := c.fetchBytes(ctx, current, r)
 	if err != nil {
 		return nil, err
@@ -191,7 +191,7 @@ func markInvalid(err error) error {
 }
 
 // callChecked sends body (nil for a GET) with failover until a response passes check.
-func callChecked[T any](ctx context.Context, c *Client, path string, body any, check func(*attempt, *T) error) (response *T, err error) {
+func callChecked[T any](ctx context.Context, c *nodePool, path string, body any, check func(*attempt, *T) error) (response *T, err error) {
 	r := request{path: path, isUnproven: path != statusPath}
 	if body != nil {
 		if r.body, err = json.Marshal(body); err != nil {
@@ -214,6 +214,6 @@ func callChecked[T any](ctx context.Context, c *Client, path string, body any, c
 }
 
 // getJSON reads the formatted path with failover.
-func getJSON[T any](ctx context.Context, c *Client, pathFormat string, arguments ...any) (*T, error) {
+func getJSON[T any](ctx context.Context, c *nodePool, pathFormat string, arguments ...any) (*T, error) {
 	return callChecked[T](ctx, c, fmt.Sprintf(pathFormat, arguments...), nil, nil)
 }

@@ -31,7 +31,7 @@ func (w *watchdog) Read(buffer []byte) (int, error) {
 }
 
 // startWatchdog uses only a timer, because thousands of requests can wait for one block.
-func (c *Client) startWatchdog(current *attempt, timeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
+func (c *nodePool) startWatchdog(current *attempt, timeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
 	w, node, isProbed := new(watchdog), current.endpoint, len(c.endpoints) > 1 && !current.isProbe
 	firstDelay := timeout
 	if isProbed {

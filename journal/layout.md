@@ -11,6 +11,7 @@ They did for the split of the peer table and for the renames.
 | Type | Methods before | After |
 | --- | --- | --- |
 | `peers.Table` and its router | 157 and 28 | 31. Thirteen components have 2 to 21 each, and `relay.Router` has 38. |
+| `client.Client` | 177 | 106, of which 66 are the public API. It embeds three layers with 18 to 29: the pool of nodes, finality and entries. |
 | `api.Server` | 137 | 48. Eight handler types have 4 to 16 each. |
 | `history.Index`, `cli.app` | 132 and 139 in 5a69bec9 | 12 and 27, since earlier changes |
 
@@ -25,11 +26,11 @@ They did for the split of the peer table and for the renames.
 | `relay` imports `peers`, and implements `peers.Routes` | Chosen. `peers.Record` exports the seven fields that the router uses. |
 
 The split added 317 lines of types, constructors and comments. The components are still coupled through the table, so it clarifies ownership, and isolates nothing.
-The API's handler types embed `*Server`, so one kind of resource can no longer call another's helpers.
+The API's handler types embed `*Server`, so one kind of resource can no longer call another's helpers. The client's layers embed each other, so none can call upwards.
+The one exception, a probe that verifies a node's height, is a function field.
 
 | Left whole | Methods | Reason |
 | --- | --- | --- |
-| `client.Client` | 177 | 66 are the public API. The others verify answers, and all need its retries. |
 | `ledger.Registry`, `ledger.Execution` | 130, 101 | Each rule reads several parts of one state, which is copied and hashed as a whole. Only 31 of the registry's methods are exported. |
 | `blockstore.Store` | 95 | It was being changed at the same time. |
 | `enforcer.Enforcer` | 85 | Its state is in separate structs already, and their methods could follow. That was not attempted. |
