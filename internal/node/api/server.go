@@ -61,7 +61,7 @@ type Server struct {
 	metrics       *metrics
 	refusals      refusalMonitor
 	refusedBodies *recentset.Set
-	readWorkers   *limiter.Limiter
+	readWorkers   *readWorkers
 	// longProofs bounds the memory and the cores of all responses with many steps.
 	longProofs *limiter.Limiter
 }
@@ -78,7 +78,7 @@ func New(config Config) (*Server, error) {
 		config: config, genesisHash: config.Genesis.Hash(),
 		refusedBodies: recentset.New(refusalSlotCount),
 		cursorSuffix:  apitypes.FormatCursorSuffix(config.Genesis),
-		readWorkers:   limiter.New("bulk readers", max(1, runtime.GOMAXPROCS(0)/4), maxStreams+maxPageReads, writeTimeout),
+		readWorkers:   newReadWorkers(runtime.GOMAXPROCS(0)),
 		longProofs:    limiter.New("proofs over many eras", maxLongProofs, maxQueuedReads, maxReadQueueDelay),
 	}
 	s.genesisHashValues = []string{s.genesisHash.String()}
