@@ -96,6 +96,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Sync: replay at once, and a snapshot beside it](sync.md)
 - [One resolver, and catch-up in pieces](resolver.md)
 - [Catching up from few or busy peers](catch-up-rate.md)
+- [A snapshot on request, while no quorum votes](stall-snapshot.md)
 - [Snapshots that share their IDs, and capacity with compressed batches](snapshot-packs-and-capacity.md)
 - [100 million accounts](hundred-million-accounts.md)
 - [What an ISO 20022 payment takes on the disk](payment-sizes.md)
