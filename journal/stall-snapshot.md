@@ -35,7 +35,7 @@ One run each, on reserved cores of a busy machine. "Before" is from the earlier 
 | `long/old-backups.toml`, with the outage | 12.4 to 22 s | 9.9 s |
 | Four validators behind TCP proxies of 25 Mbit/s, two of them erased after 1.6 million transfers | 184 s in version 4 | 11.9 s |
 
-Of the 11.1 s, 1.0 passed until the processes had started, 0.8 until the download began, 8.2 in the download and installation, and 1.5 until they were `active`.
+After its start, an erased node took 0.8 s until the download began, 8.2 s to download and install the snapshot, and 1.5 s until it was `active`.
 
 | Member | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -47,5 +47,5 @@ The simulator's chains are too small to reach the threshold. With the threshold 
 
 ## What remains
 
-The download still grows with the state. At 12,000 transfers/s the IDs alone take 21 s on such a link. `TestErasedStakeMeetsTheDeadlineOnNarrowLinks` keeps that case.
+The download still grows with the state. At 12,000 transfers/s the IDs alone take 21 s on such a link. `TestErasedStakeMeetsTheDeadlineOnNarrowLinks` has a download that is too long, and still fails.
 A validator could approve empty blocks without the IDs, but no payments.
