@@ -17,8 +17,8 @@ const (
 	nearCapacityRatio = 2.0 / 3
 	// One block lowers the capacity to at least capacityDecay of itself.
 	capacityDecay = 15.0 / 16
-	// Any network carries blocks of idleBlockBytes. Below smallBlockBytes, the retries double with each timely block.
-	idleBlockBytes, smallBlockBytes = 256 << 10, 1 << 20
+	// Any network carries blocks of idleBlockBytes. The retries double with each timely block, until it has smallBlockBytes or more.
+	idleBlockBytes, smallBlockBytes = 256 << 10, 3 << 19
 	// A block is timely if it leaves at most maxLateRatio of a slot's transactions late.
 	maxLateRatio = 1.0 / 64
 )
@@ -80,6 +80,9 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 	} else if a.idleBlockCount = 0; slot.wasCongested {
 		a.overloadedBlockCount++
 	}
+	// If all nodes apply growth to their retries, the next block has at most half the size of the overload's.
+	growth := min(float64(max(smallBlockBytes, a.fullBlockBytes/2))/float64(max(slot.blockBytes, 1)), 2)
+	grownBytes := float64(newBytes) + growth*float64(retriedBytes)
 	switch {
 	case slot.endsStall || a.idleBlockCount >= minIdleBlocks:
 		*a = retryAllowance{}
@@ -90,10 +93,9 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 		a.targetBytes = initialLoadRatio * a.capacityBytes
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0
-	case !slot.wasFull && slot.blockBytes < max(smallBlockBytes, a.fullBlockBytes/3) &&
-		float64(newBytes+2*retriedBytes) > a.targetBytes:
+	case !slot.wasFull && growth > 1 && grownBytes > a.targetBytes:
 		// The estimate of the capacity dates from a fault, and the allowance itself keeps the blocks small.
-		a.targetBytes = float64(newBytes + 2*retriedBytes)
+		a.targetBytes = grownBytes
 	case slot.isLate:
 		a.timelyBlockCount = 0
 	case isUsed:

@@ -96,3 +96,19 @@ func TestBacklogDrainsOnAnIdleNetworkWhateverTheEstimatedCapacity(t *testing.T) 
 		t.Fatalf("%d blocks admit %d bytes of retries, expected at least %d", maxBlockCount, drainedBytes, backlogBytes)
 	}
 }
+
+func TestRetriesFillHalfOfTheOverloadsBlockWithinAFewBlocks(t *testing.T) {
+	const nodeCount, fullBlockBytes, blockCount = 10, 12_000_000, 5
+	a := new(retryAllowance)
+	for range minOverloadedBlocks {
+		a.renewLimit(slotSummary{deliveredBytes: 100_000, peakBlockBytes: fullBlockBytes, wasFull: true, wasCongested: true})
+	}
+	retryBytes := 0
+	for range blockCount {
+		a.renewLimit(slotSummary{admittedBytes: retryBytes, blockBytes: nodeCount * retryBytes})
+		retryBytes = offerRetries(a, false)
+	}
+	if ratio := float64(nodeCount*retryBytes) / fullBlockBytes; ratio < 0.49 || ratio > 0.52 {
+		t.Fatalf("the retries fill %.2f of the overload's block, expected half", ratio)
+	}
+}
