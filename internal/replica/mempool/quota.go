@@ -61,7 +61,7 @@ type networkLoad interface {
 // may hold sharedBytes while the leader keeps up, so that a member can move its load to it.
 //
 // A delayLimit lowers the limit further while refusals and late blocks coincide. A stallAllowance raises it
-// for the backlog of missed slots.
+// for the backlog of a stall or a restart.
 //
 // Operations have a limit of their own, because each block takes only a few of them.
 //
@@ -106,7 +106,7 @@ func newQuota(ctx *loop.Context, network networkLoad) *Quota {
 		ctx: ctx, tuning: values, network: network, finalizedAt: ctx.Elapsed(),
 		limitBytes: values.MaxPendingBytes, maxBytes: values.MaxPendingBytes, floorBytes: values.ReserveBytes,
 	}
-	q.stall.recordBlock(0, ctx.LastBlockBytes, false)
+	q.stall.recordBlock(false, ctx.LastBlockBytes, false)
 	return q
 }
 
@@ -196,8 +196,8 @@ func (q *Quota) getCurrentLimit() int {
 	if q.isBehind() {
 		limitBytes = min(limitBytes, q.getCongestedLimit())
 	}
-	isBlockOverdue := q.getTipAge() > q.tuning.MaxTipAge || !q.hasFinalized
-	return min(max(limitBytes, q.stall.getLimitBytes(isBlockOverdue))+q.deferredBytes, q.maxBytes)
+	isStalled := q.getTipAge() >= q.tuning.StallDuration || !q.hasFinalized
+	return min(max(limitBytes, q.stall.getLimitBytes(isStalled))+q.deferredBytes, q.maxBytes)
 }
 
 func (q *Quota) getSizeBytes() int {
@@ -273,7 +273,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
 	})
 	isOverloaded := q.wasFull || q.overloadBlockCount > 0 || q.delay.overloadBlockCount > 0
-	q.stall.recordBlock(int((load.slotInterval+load.finalityDelay)/q.ctx.Slot)-1, load.peakBlockBytes, isOverloaded)
+	q.stall.recordBlock(endsStall || !q.hasFinalized, load.peakBlockBytes, isOverloaded)
 	q.admittedBytes, q.resolvedBytes, q.finalizedAt = 0, 0, q.ctx.Elapsed()
 	q.wasFull, q.wasCongested, q.hasFinalized = false, false, true
 	q.updateLargestMember()

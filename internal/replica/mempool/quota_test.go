@@ -196,8 +196,8 @@ func TestOverloadCannotRenewTheStallAllowance(t *testing.T) {
 	m := newLinkModel()
 	m.runSlot(capacityBytes, capacityBytes)
 	for slot := range 200 {
-		m.slotInterval = 2 * m.cluster.slot
-		if m.runSlot(10*capacityBytes, capacityBytes); slot > maxDrainBlocks+2 && m.quota.getLimitBytes() > minLimitBytes {
+		m.slotInterval = m.quota.tuning.StallDuration
+		if m.runSlot(10*capacityBytes, capacityBytes); slot > drainBlocks+2 && m.quota.getLimitBytes() > minLimitBytes {
 			t.Fatalf("the limit is %d bytes after %d late blocks, expected at most %d", m.quota.getLimitBytes(), slot+1, minLimitBytes)
 		}
 	}

@@ -3,11 +3,11 @@ package mempool
 const (
 	// stallAllowanceBlocks lets a member with a quarter of all traffic submit through eight missed slots at one node.
 	stallAllowanceBlocks = 2
-	// The allowance lasts for drainBlocksPerMissedSlot blocks after each missed slot, and for at most maxDrainBlocks.
-	drainBlocksPerMissedSlot, maxDrainBlocks = 3, 8
+	// drainBlocks after the first block of a stall or a restart end the allowance.
+	drainBlocks = 6
 )
 
-// stallAllowance is a floor for the limit on pending bytes, from when a block is overdue until the backlog has had time to
+// stallAllowance is a floor for the limit on pending bytes, from a stall or a restart until the backlog has had time to
 // drain. That backlog says nothing about capacity, and a refusal would make clients throttle. See journal/restart-of-all.md.
 type stallAllowance struct {
 	// limitBytes is 0 if the node was overloaded before the stall.
@@ -17,22 +17,22 @@ type stallAllowance struct {
 	drainBlockCount int
 }
 
-func (a *stallAllowance) getLimitBytes(isBlockOverdue bool) int {
-	if isBlockOverdue || a.drainBlockCount > 0 {
+func (a *stallAllowance) getLimitBytes(isStalled bool) int {
+	if isStalled || a.drainBlockCount > 0 {
 		return a.limitBytes
 	}
 	return 0
 }
 
 // recordBlock runs after each block, and for the tip at a start.
-func (a *stallAllowance) recordBlock(missedSlotCount, peakBlockBytes int, isOverloaded bool) {
+func (a *stallAllowance) recordBlock(endsStall bool, peakBlockBytes int, isOverloaded bool) {
 	switch {
 	case a.drainBlockCount > 0:
 		if a.drainBlockCount--; a.drainBlockCount > 0 {
 			return
 		}
-	case missedSlotCount > 0 && a.limitBytes > 0:
-		a.drainBlockCount = min(drainBlocksPerMissedSlot*missedSlotCount, maxDrainBlocks)
+	case endsStall && a.limitBytes > 0:
+		a.drainBlockCount = drainBlocks
 		return
 	}
 	if a.limitBytes = 0; !isOverloaded {
