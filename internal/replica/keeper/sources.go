@@ -46,10 +46,10 @@ func (k *Keeper) countReceivedBytes(node types.NodeID) uint64 {
 	return 0
 }
 
-// isSilent reports whether node has sent nothing since a request that became late.
+// isSilent reports whether node has sent nothing since a request that became late, and full links do not explain that.
 func (k *Keeper) isSilent(node types.NodeID) bool {
 	receivedBytes, wasLate := k.silentAtBytes[node]
-	return wasLate && k.countReceivedBytes(node) == receivedBytes
+	return wasLate && k.countReceivedBytes(node) == receivedBytes && !k.Peers.Timing.IsCongested()
 }
 
 // probeIfSilent finds relays to a keeper that has sent nothing since receivedBytes. On full links, the probe

@@ -192,13 +192,17 @@ func TestRestartedNodeAdmitsTwiceItsLastBlock(t *testing.T) {
 }
 
 func TestOverloadCannotRenewTheStallAllowance(t *testing.T) {
-	const capacityBytes = 40_000
-	m := newLinkModel()
-	m.runSlot(capacityBytes, capacityBytes)
-	for slot := range 200 {
-		m.slotInterval = m.quota.tuning.StallDuration
-		if m.runSlot(10*capacityBytes, capacityBytes); slot > drainBlocks+2 && m.quota.getLimitBytes() > minLimitBytes {
-			t.Fatalf("the limit is %d bytes after %d late blocks, expected at most %d", m.quota.getLimitBytes(), slot+1, minLimitBytes)
+	const blockBytes = 1_000_000
+	var a stallAllowance
+	a.recordBlock(false, blockBytes, false)
+	for blockCount := 1; blockCount < 5*drainBlocks; blockCount++ {
+		a.recordBlock(true, 10*blockBytes, true)
+		expected := 0
+		if blockCount <= drainBlocks {
+			expected = stallAllowanceBlocks * blockBytes
+		}
+		if limitBytes := a.getLimitBytes(true); limitBytes != expected {
+			t.Fatalf("the allowance is %d bytes after %d stalls, expected %d", limitBytes, blockCount, expected)
 		}
 	}
 }
