@@ -6,6 +6,8 @@ procedures were still inside commands, and some names had two meanings. A reader
 A change under `internal/replica` that claims no effect was checked with the simulator: 92 seeds in five modes must keep their message fingerprints.
 They did for the split of the peer table and for the renames.
 
+The product has about 134,800 lines afterwards, with the features that were added meanwhile. These changes did not shrink it.
+
 ## Large types
 
 | Type | Methods before | After |
@@ -92,5 +94,5 @@ Pausing the test's process for 10.5 s at a time gave the same panic in one of th
 
 ## The manual
 
-`guarantees.md` had three kinds of readers, and is now three pages. The formats of evidence left `slashing.md`. Scripts compared the pages with the code's routes, error codes, metrics,
+`guarantees.md` had three kinds of readers, and is now three pages. The formats of evidence left `slashing.md`, and the list of commands left `cli.md`. Scripts compared the pages with the code's routes, error codes, metrics,
 query parameters, scenarios, packages and identifiers. They found four packages and one metric that were not listed.

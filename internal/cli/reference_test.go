@@ -21,7 +21,7 @@ var referenceDirectory = testnet.Must(filepath.Abs("../../docs/commands"))
 const (
 	referenceColumns = 120
 	referenceHeader  = "# Commands: %s\n\nGenerated from `--help` by `go test ./internal/cli -run Reference " +
-		"-update-reference`.\n[The `marrow` command](../cli.md) has the common flags, the exit codes and the JSON fields.\n"
+		"-update-reference`.\n[The `marrow` command](../cli.md) has the common flags and the exit codes, and [the list of commands](../cli-commands.md) the JSON fields.\n"
 )
 
 // formatReference returns a section for each command below command that has no subcommands.
