@@ -164,6 +164,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The simulator](simulator.md)
 - [Which excuses of the checks are right](excuses-of-the-simulator.md)
 - [Finding resource faults with random runs](resource-faults.md)
+- [A takeover in a non-transitive partition](takeover-in-a-non-transitive-partition.md)
 - [Random seeds under version 5: their cost and their finds](fencing-seeds.md)
 - [The reproductions of the recovery bugs under version 5](fencing-reproductions.md)
 - [Full links and arbitrary messages in tests](full-links-in-tests.md)
