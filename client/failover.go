@@ -273,6 +273,9 @@ func waitBackoff(ctx context.Context, delay time.Duration) { sleepFor(ctx, backo
 
 // sleepFor returns early if ctx ends.
 func sleepFor(ctx context.Context, duration time.Duration) {
+	if duration <= 0 {
+		return // Concurrent timers of 0 crash the race detector under synctest (Go issue 78156).
+	}
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

@@ -14,8 +14,9 @@ import (
 
 const (
 	// Fewer calls than minPolledWaiters find a returning node as cheaply by their own retries.
-	minPolledWaiters   = 4
-	outagePollInterval = 60 * time.Millisecond
+	minPolledWaiters = 4
+	// Polls are outagePollInterval apart, or 1/outagePollDivisor of a long outage, up to maxBackoff.
+	outagePollInterval, outagePollDivisor = 60 * time.Millisecond, 100
 	// In an outage, each waiting call adds backoffPerWaiter to the backoff of all, up to maxOutageBackoff.
 	// Their remaining retries find a node whose status is unavailable or wrong.
 	backoffPerWaiter, maxOutageBackoff = 100 * time.Millisecond, 8 * time.Second
@@ -85,7 +86,7 @@ func (c *nodePool) waitForRetry(ctx context.Context, delay time.Duration, starte
 
 // pollNodes runs until a node serves or ctx ends.
 func (c *nodePool) pollNodes(ctx context.Context) {
-	monitor := &c.outage
+	monitor, startedAt := &c.outage, time.Now()
 	for round, isOutage := 0, true; isOutage && ctx.Err() == nil; round++ {
 		otherIndex := 0
 		if len(c.endpoints) > 1 {
@@ -94,7 +95,7 @@ func (c *nodePool) pollNodes(ctx context.Context) {
 		servingIndex, isFirstRecovering := c.findServingNode(ctx, otherIndex)
 		monitor.isFirstRecovering.Store(isFirstRecovering)
 		isOutage = c.recordService(ctx, servingIndex)
-		waitBackoff(ctx, outagePollInterval)
+		waitBackoff(ctx, min(max(outagePollInterval, time.Since(startedAt)/outagePollDivisor), maxBackoff))
 	}
 	monitor.mutex.Lock()
 	defer monitor.mutex.Unlock()

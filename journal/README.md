@@ -33,6 +33,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [One confirmation, and what a waiting network shows](one-confirmation.md)
 - [The limit on registrations](registration-rate.md)
 - [Restarting hundreds of validators at once](mass-restart.md)
+- [A restart of all validators](restart-of-all.md)
 - [Restored founders that nobody dialed forked the ledger](restored-founders-without-a-dial.md)
 
 ### Slashing, proofs and forks
@@ -129,6 +130,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A read of the latest state needs a recent block](one-rule-for-stale-reads.md)
 - [The client's root of trust](client-trust-root.md)
 - [When a client leaves a node](client-failover.md)
+- [A busy member's node lags](lagging-node.md)
 - [Every pending call dialed a restarted node](redial-storm.md)
 - [One proof for the entries of many blocks](item-proofs.md)
 - [A dishonest node omitted entries whose sum is zero, and misstated old balances](entry-counts.md)

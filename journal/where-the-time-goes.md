@@ -88,6 +88,7 @@ The rest of the 19.7 s is the backlog: members whose nodes start last, [dials](r
 
 C ended with a real power loss of all machines. Finality returned after about 10 s, and nothing final was lost. **But 2,614 transfers got no receipt before their clients gave up**, and 1,399 of those had settled.
 On an idle network, a node kept refusing retries: [its allowance sustained itself](overload-delay.md#an-allowance-that-sustained-itself). d573b94d fixes that in unit tests. It has not run with real processes.
+[restart-of-all.md](restart-of-all.md) continues from here.
 
 ## 30,000 transfers/s
 
