@@ -105,6 +105,8 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 ### Speed
 
 - [Baseline](baseline.md)
+- [Earlier figures](earlier-figures.md)
+- [Version 5 beside version 4](version-5-beside-version-4.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [60,000 transfers/s on 1,000 validators](thousand-validators.md)
 - [The highest rate on 160 one-core validators](capacity-160.md)
