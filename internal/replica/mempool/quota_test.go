@@ -206,3 +206,15 @@ func TestOverloadCannotRenewTheStallAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestLateBlocksOfAnOverloadKeepTheLimitLow(t *testing.T) {
+	const capacityBytes = 40_000
+	m := newLinkModel()
+	m.runSlot(capacityBytes, capacityBytes)
+	for slot := range 200 {
+		m.slotInterval = 2 * m.cluster.slot
+		if m.runSlot(10*capacityBytes, capacityBytes); slot > drainBlocks+2 && m.quota.getLimitBytes() > minLimitBytes {
+			t.Fatalf("the limit is %d bytes after %d late blocks, expected at most %d", m.quota.getLimitBytes(), slot+1, minLimitBytes)
+		}
+	}
+}
