@@ -203,6 +203,10 @@ func (c *nodePool) avoidFullSubstitute(index int) int {
 	if index == 0 || c.endpoints[index].openBytes.Load() < maxSubstituteBytes {
 		return index
 	}
+	// The first node may be lagging, unless an outage was the reason to leave it.
+	if hasHappenedWithin(&c.outage.endedAt, readinessGracePeriod) && !hasHappenedWithin(&c.endpoints[0].failedAt, outagePollInterval) {
+		return 0
+	}
 	for offset := 1; offset < min(len(c.endpoints), maxCandidateNodes); offset++ {
 		other := c.endpoints[(index+offset)%len(c.endpoints)]
 		if other.index != 0 && other.openBytes.Load() < maxSubstituteBytes && !hasHappenedWithin(&other.failedAt, maxBackoff*2) {

@@ -110,4 +110,13 @@ func TestLoadOfAFailoverSpreadsOverTheSubstitutes(t *testing.T) {
 			t.Fatalf("the call starts at node %d, expected %d", index, expected)
 		}
 	}
+	c.recordService(t.Context(), -1)
+	c.recordService(t.Context(), 3)
+	if index := c.avoidFullSubstitute(3); index != 0 {
+		t.Errorf("after an outage the excess starts at node %d, expected 0", index)
+	}
+	c.endpoints[0].failedAt.Store(new(time.Now().Add(time.Minute)))
+	if index := c.avoidFullSubstitute(3); index != 4 {
+		t.Errorf("while the first node fails the excess starts at node %d, expected 4", index)
+	}
 }

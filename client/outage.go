@@ -118,7 +118,10 @@ func (c *nodePool) recordService(ctx context.Context, servingIndex int) (isOutag
 			monitor.graceEnd = now.Add(firstNodeGracePeriod)
 		}
 		if servingIndex == 0 || !monitor.isFirstRecovering.Load() || now.After(monitor.graceEnd) {
-			c.failbackCheckedAt.Store(&now)
+			for _, node := range c.endpoints {
+				node.failedAt.Store(nil)
+			}
+			c.failbackCheckedAt.Store(new(now.Add(2*firstNodeGracePeriod - failbackInterval))) // The first node returns soon too.
 			c.preferredIndex.Store(int32(servingIndex))
 			monitor.endedAt.Store(&now)
 			close(monitor.ended)
