@@ -16,6 +16,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// nearLeaderCount leaders, from the current one on, prepare for the registrations.
+const nearLeaderCount = 3
+
 // incarnation applies rules 11 to 14 to this process, and keeps the notices of the others.
 type incarnation struct {
 	*core
@@ -119,7 +122,9 @@ func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
 	}
 	i.roster.AddNotice(sender, notice)
 	i.Peers.Pairs.SortInstances(sender.Node)
-	i.checkPair(sender.Node)
+	if i.checkPair(sender.Node); notice.IsMarkedStandby && len(notice.Registration) > 0 {
+		i.probeReplacedInstances()
+	}
 	i.censusExpiresAt = min(i.censusExpiresAt, i.ctx.Elapsed()+i.ctx.Tuning().Fencing.CensusLifetime)
 	if i.Peers.IsSelf(sender.Node) {
 		i.trigger.RunSoon()
@@ -139,7 +144,21 @@ func (i *incarnation) handleTick() {
 	for _, node := range i.Peers.Pairs.ListPairs() {
 		i.checkPair(node)
 	}
+	i.probeReplacedInstances()
 	i.resolveSharedID()
+}
+
+// probeReplacedInstances lets the next leaders find the registered instances that are only cut off from them and from
+// their standbys. A takeover would end an era, and may give the key to an instance that reaches no quorum.
+func (i *incarnation) probeReplacedInstances() {
+	for view := i.turn.View; view < i.turn.View+nearLeaderCount; view++ {
+		if i.Peers.IsSelf(i.turn.FindLeader(view)) {
+			for node := range i.roster.ListTakeovers().All() {
+				i.Peers.Routes.ProbeActiveInstance(node)
+			}
+			return
+		}
+	}
 }
 
 // resolveSharedID leaves one of two connected processes that have the same ID. Copies of one disk that share a store
@@ -175,11 +194,10 @@ func (i *incarnation) handleTip() {
 
 // enterView sends the notice to the next leaders that only relays reach.
 func (i *incarnation) enterView() {
-	const leaderCount = 3
-	if i.sentNotice == nil || i.request == nil {
+	if i.probeReplacedInstances(); i.sentNotice == nil || i.request == nil {
 		return
 	}
-	for view := i.turn.View; view < i.turn.View+leaderCount; view++ {
+	for view := i.turn.View; view < i.turn.View+nearLeaderCount; view++ {
 		if leader, isReachable := i.Peers.Routes.FindReachable(i.turn.FindLeader(view)); isReachable && !i.Peers.IsConnected(leader) {
 			i.Peers.Send(leader, wire.KindIncarnation, codec.Encode(&i.notice))
 		}

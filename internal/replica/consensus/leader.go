@@ -152,7 +152,8 @@ func (l *leader) chooseBlock() {
 	prologue := &chain.Prologue{View: l.turn.View, Slot: slot, Parent: *source}
 	prologue.Evidence, prologue.StrayVotes = l.Enforcer.SelectForBlock(registry)
 	if l.isFenced() {
-		prologue.Registrations = l.incarnation.roster.SelectRegistrations(l.ctx.GenesisHash, registry, l.incarnation.describeSelf())
+		prologue.Registrations = l.incarnation.roster.SelectRegistrations(l.ctx.GenesisHash, registry, l.incarnation.describeSelf(),
+			l.Peers.Routes.HasActiveInstance)
 	}
 	l.Pipeline.Produce(prologue, l.ctx.Elapsed()+sealDelay, func(header *types.Header, seal broadcast.Seal) {
 		if !state.isStreamAbandoned {

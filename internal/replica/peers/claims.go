@@ -11,11 +11,27 @@ type Claims struct{ component }
 
 // EncodePresence returns the process's own presence. probe and echo are nonces, or zero.
 func (c *Claims) EncodePresence(probe, echo uint64) []byte {
+	return codec.Encode(c.buildPresence(probe, echo))
+}
+
+// EncodeRelayedAnswer is like EncodePresence, and also states whether the process reaches a quorum.
+func (c *Claims) EncodeRelayedAnswer(echo uint64) []byte {
+	answer := c.buildPresence(0, echo)
+	answer.mayLackConnections = c.table.hasIncarnations && !c.table.Detector.IsQuorumResponsive()
+	return codec.Encode(answer)
+}
+
+// IsActiveWithQuorum reports whether the sender of a relayed answer needs no replacement, by its own account.
+func (c *Claims) IsActiveWithQuorum(answer *Presence) bool {
+	return answer.Role == RoleActive && !answer.mayLackConnections && answer.height+1 >= c.table.height
+}
+
+func (c *Claims) buildPresence(probe, echo uint64) *Presence {
 	t := c.table
-	return codec.Encode(&Presence{
+	return &Presence{
 		Role: t.role, height: t.height, isSlow: t.isSlow, landmark: t.Sites.landmark, lastSkippedView: t.Version4.lastSkippedView,
 		Probe: probe, Echo: echo, clockNanos: uint64(c.ctx.Now().UnixNano()),
-	})
+	}
 }
 
 func (c *Claims) announcePresence() {
@@ -28,7 +44,7 @@ func (c *Claims) announcePresence() {
 // RecordPresence copies what message states into sender.
 func (c *Claims) RecordPresence(sender *Record, message *Presence) {
 	sender.Role, sender.isSlow, sender.lastSkippedView = message.Role, message.isSlow, message.lastSkippedView
-	sender.Landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.isDialing
+	sender.Landmark, sender.isDialing = min(message.landmark, MaxLandmarks), message.mayLackConnections
 	c.table.Version4.maxSkippedView = max(c.table.Version4.maxSkippedView, message.lastSkippedView)
 	c.recordHeight(sender, message.height)
 	sender.HeardAt = c.ctx.Elapsed()

@@ -13,9 +13,9 @@ type Presence struct {
 	height uint64
 	// isSlow is the sender's own diagnosis.
 	isSlow bool
-	// isDialing says that the sender may lack connections. Only a node of protocol version 4 sets it.
-	isDialing bool
-	landmark  Landmark
+	// mayLackConnections says in protocol version 4 that the sender still dials, and later that it reaches no quorum.
+	mayLackConnections bool
+	landmark           Landmark
 	// lastSkippedView is the last view in which the sender cannot approve, under protocol version 4.
 	lastSkippedView types.View
 	// Probe is a nonce if the sender expects an answer, and otherwise zero.
@@ -30,7 +30,7 @@ func (p *Presence) Code(c *codec.Coder) {
 	c.Uint8((*uint8)(&p.Role))
 	c.Uint64(&p.height)
 	c.Bool(&p.isSlow)
-	c.Bool(&p.isDialing)
+	c.Bool(&p.mayLackConnections)
 	c.Uint8((*uint8)(&p.landmark))
 	p.lastSkippedView.Code(c)
 	c.Uint64(&p.Probe)

@@ -16,6 +16,10 @@ type Routes interface {
 	SendMessage(destination wire.Peer, kind wire.Kind, payload []byte)
 	// SearchRoutes searches relays for one of nodes, which are not connected, if the rate limit allows it.
 	SearchRoutes(nodes []types.NodeID)
+	// ProbeActiveInstance asks the instances of node through relays. HasActiveInstance reports whether one has
+	// recently answered that it is active, and reaches a quorum.
+	ProbeActiveInstance(node types.NodeID)
+	HasActiveInstance(node types.NodeID) bool
 
 	// FindDirectRecord is like Table.FindPreferredRecord, but returns nil if the messages for node go to a relayed primary.
 	FindDirectRecord(node types.NodeID) *Record

@@ -42,6 +42,8 @@ type Table struct {
 	height       uint64
 	set          *types.ValidatorSet
 	byStake      []types.NodeID
+	// hasIncarnations is that rule of the next block.
+	hasIncarnations bool
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*Record
 	// preferred has the first of instances by validator index, for the loops over all validators.
@@ -147,6 +149,7 @@ func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
 	t.SetFinalized(header.Height, registry.Set)
 	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
 	t.Coverage.update(header, registry)
+	t.hasIncarnations = registry.NextVersion().Rules().HasIncarnations
 }
 
 // FinalizedHeight returns the process's own finalized height.

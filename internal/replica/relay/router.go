@@ -38,6 +38,7 @@ type remote struct {
 	nextSearchAt time.Duration
 	// relays reach this validator.
 	relays relaySet
+	active activeInstance
 }
 
 // AttachRouter makes a new Router the Routes of table, and the Relays of ctx.
@@ -99,8 +100,10 @@ func (n routerNode) HandleRelayed(sender wire.Peer, message *Envelope) error {
 	}
 	r.ctx.ChargeMessage(message.Origin.Node, message.Payload)
 	if content.Probe != 0 {
-		r.envelopes.Send(message.Origin, wire.KindPresence, n.Claims.EncodePresence(0, content.Probe), sender)
+		r.envelopes.Send(message.Origin, wire.KindPresence, n.Claims.EncodeRelayedAnswer(content.Probe), sender)
 	}
-	r.handleAnswer(sender, message.Origin, &content)
+	if !r.handleInstanceAnswer(message.Origin, &content) {
+		r.handleAnswer(sender, message.Origin, &content)
+	}
 	return nil
 }

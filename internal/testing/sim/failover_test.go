@@ -356,3 +356,32 @@ func TestInstanceThatReaches40PercentLeavesTheKeyWithAnActiveProcess(t *testing.
 		s.requireSteadyFinality()
 	}
 }
+
+// The primaries reach the west, and so a quorum. Their standbys reach only the east, whose leaders see no primary.
+func TestNonTransitivePartitionMovesNoKeyToAnInstanceWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	for seed := range scaleSample(3) {
+		s := NewScript(t, Config{Seed: seed, Stakes: EqualStakes(10), Trace: getTrace()})
+		primaries, west, east := s.Hosts[:3:3], s.Hosts[3:7:7], s.Hosts[7:10:10]
+		standbys, era := s.registerPairs(0, 1, 2), s.Registry().Set.Era()
+		s.Cut(primaries, standbys)
+		s.RunFor(6 * Slot)
+		s.Cut(primaries, east)
+		s.Cut(standbys, west)
+		if gap := s.measureMaxFinalityGap(16 * Slot); gap > finalityTarget || s.Registry().Set.Era() != era {
+			t.Errorf("seed %d: the longest gap is %v, and the era is %d, expected at most %v and %d",
+				seed, gap, s.Registry().Set.Era(), finalityTarget, era)
+		}
+	}
+}
+
+// Relays reach the primary, but it reaches only 40%.
+func TestStandbyReplacesARelayedPrimaryWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	for seed := range scaleSample(3) {
+		s := NewScript(t, Config{Seed: seed, Stakes: EqualStakes(10), Trace: getTrace()})
+		primary, standby := s.Hosts[0], s.registerPairs(0)[0]
+		s.Cut([]*Host{primary}, s.Hosts[4:])
+		s.WaitWithin(takeoverDeadline+Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
+	}
+}

@@ -139,7 +139,7 @@ func TestLeaderIncludesOnlyAuthenticRegistrationsOfPreferredInstances(t *testing
 		n.connect(types.NodeID(node), process)
 	}
 	n.connect(1, newRegistered())
-	if batch := n.SelectRegistrations(n.GenesisHash, n.registry, Process{}); !bytes.Equal(batch, valid.Notice.Registration) {
+	if batch := n.SelectRegistrations(n.GenesisHash, n.registry, Process{}, nil); !bytes.Equal(batch, valid.Notice.Registration) {
 		t.Errorf("the batch has %d bytes, expected only the %d of validator 0", len(batch), len(valid.Notice.Registration))
 	}
 }

@@ -106,12 +106,37 @@ func (r *Roster) findProcess(node types.NodeID, self Process) (Process, bool) {
 	return r.Describe(instance), isReachable
 }
 
+// ListTakeovers returns the keys of which a connected marked standby requests its registration.
+func (r *Roster) ListTakeovers() (nodes types.Bitmap) {
+	for node := range r.notices {
+		if r.hasNotice(node, func(notice *Notice) bool { return notice.IsMarkedStandby && len(notice.Registration) > 0 }) {
+			nodes.Add(node)
+		}
+	}
+	return nodes
+}
+
+func (r *Roster) hasImpairedInstance(node types.NodeID) bool {
+	return r.hasNotice(node, func(notice *Notice) bool { return notice.IsImpaired })
+}
+
+// hasNotice reports whether matches holds for the notice of a connected instance of node.
+func (r *Roster) hasNotice(node types.NodeID, matches func(*Notice) bool) bool {
+	return slices.ContainsFunc(r.notices[node], func(received receivedNotice) bool {
+		return matches(received.notice) && r.connections.IsConnected(received.sender)
+	})
+}
+
 // SelectRegistrations returns the batch of registrations for a child of parent. It takes only those of preferred
-// instances, so a registered incarnation that the leader reaches is not replaced.
-func (r *Roster) SelectRegistrations(genesisHash types.Hash, parent *ledger.Registry, self Process) (batch []byte) {
+// instances, so a registered incarnation that the leader reaches is not replaced. Nor is one for which isActive holds,
+// unless it has told the leader that it is impaired.
+func (r *Roster) SelectRegistrations(genesisHash types.Hash, parent *ledger.Registry, self Process, isActive func(types.NodeID) bool) (batch []byte) {
 	for _, node := range parent.Nodes() {
 		process, isReachable := r.findProcess(node.ID, self)
 		if !isReachable || process.Notice == nil || len(process.Notice.Registration) == 0 {
+			continue
+		}
+		if process.Notice.IsMarkedStandby && isActive(node.ID) && !r.hasImpairedInstance(node.ID) {
 			continue
 		}
 		registration := process.Notice.Registration
