@@ -10,8 +10,10 @@ import (
 
 // request is a transaction of one item that has no outcome yet.
 type request struct {
-	transaction types.RawTransaction
-	id          types.IDDigest
+	// hasLackedKeepers says that hasLostKeepers has held for its member at an attempt.
+	hasLackedKeepers bool
+	transaction      types.RawTransaction
+	id               types.IDDigest
 	// sign returns the transaction with an expiry that follows from slot.
 	sign func(slot uint64) []byte
 }
@@ -123,8 +125,10 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	if !h.isResponsive() {
 		return false
 	}
-	// A jump of block time expires the transaction, and the client signs its ID again.
-	if slot := c.Registry().Slot; c.Counters["clock_jump"] > 0 && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
+	// A jump of block time or the loss of its keepers expires the transaction, and the client signs its ID again.
+	submitted.hasLackedKeepers = submitted.hasLackedKeepers || c.hasLostKeepers(submitted.getMember())
+	mayExpire := c.Counters["clock_jump"] > 0 || submitted.hasLackedKeepers
+	if slot := c.Registry().Slot; mayExpire && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
 	}
