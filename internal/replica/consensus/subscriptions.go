@@ -8,6 +8,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 const (
@@ -46,6 +47,19 @@ func (s *subscriptions) requestProofs() {
 		s.requestAt = now + s.ctx.Tuning().Fencing.SubscriptionInterval
 		s.subscribeToPeers(1)
 	}
+}
+
+// requestViewProof asks the leader of a later view for the proof that opens it, unless that arrives soon. A faulty
+// collector of timeouts may have announced it to only some validators.
+func (s *subscriptions) requestViewProof(leader wire.Peer, view types.View) {
+	if view <= s.turn.View {
+		return
+	}
+	s.ctx.After(s.ctx.Tuning().Views.RoundDelay, func() {
+		if s.turn.View < view && !s.Peers.Timing.IsCongested() {
+			s.ctx.Send(leader, wire.KindSubscribe, codec.Encode(&protocol.Subscription{View: s.turn.View}))
+		}
+	})
 }
 
 func (s *subscriptions) subscribeToPeers(peerCount int) {

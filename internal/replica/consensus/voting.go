@@ -100,6 +100,7 @@ func (e *Engine) acceptProposal(sender wire.Peer, proposal *verified.Proposal) {
 		return
 	}
 	e.pacemaker.RecordProposal(e.ctx.Elapsed(), message.View)
+	e.subscriptions.requestViewProof(sender, message.View)
 	e.leader.lastProposedView = max(e.leader.lastProposedView, message.View)
 	if len(message.Certificates) == 0 {
 		e.Pipeline.Seal(sender, message.View, message.Seal)

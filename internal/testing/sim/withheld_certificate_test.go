@@ -37,3 +37,21 @@ func TestWithheldCertificateDoesNotRaiseAnApprovalWatermark(t *testing.T) {
 	height := s.Height()
 	s.WaitWithin(finalityDeadline, "finality", func() bool { return s.Height() > height })
 }
+
+// The victim still hears the failed leader, so it sends no timeout that a peer would answer with its proofs.
+func TestProposalOfALaterViewMakesAValidatorAskForItsProof(t *testing.T) {
+	s := startScript(t, Config{Stakes: EqualStakes(7)})
+	view := s.Hosts[0].View()
+	failed, next := s.FindLeader(view), s.FindLeader(view+1)
+	if failed == next {
+		t.Fatalf("%v leads views %d and %d, expected two leaders", failed, view, view+1)
+	}
+	victim := s.ListOthers(failed, next)[0]
+	s.Drop(func(m *Message) bool {
+		hasProof := m.Kind == wire.KindStatus || m.Kind == wire.KindTimeout || m.Kind == wire.KindAnnouncement
+		isAnswer := m.Kind == wire.KindStatus && m.From == next && s.FindProposal(view+1) != nil
+		return (m.From == failed && m.To != victim) || (m.To == victim && hasProof && !isAnswer)
+	})
+	s.WaitWithin(2*Slot, "proposal", func() bool { return s.FindProposal(view+1) != nil })
+	s.WaitWithin(Slot/4, "view change", func() bool { return victim.View() > view })
+}
