@@ -9,8 +9,8 @@ No answer was wrong, and every transfer got its receipt.
 
 The pairs hold 30% of the stake, and are cut from each other. Later the primaries reach only the west (40%), and the second hosts only the east (30%). West and east reach each other.
 
-**Version 5 moves each key to the wrong instance.** A leader in the east cannot reach the primaries, so it registers the second hosts. Those reach 60%, so their views fail. The primaries, which reach 70%, become
-candidates, and lead beside them until a leader in the west registers them again. Version 4 kept the primaries. With 128 real validators and debug logs:
+**Version 5 moved each key to the wrong instance.** A leader in the east cannot reach the primaries, so it registered the second hosts. Those reach 60%, so their views failed. The primaries, which reach 70%, became
+candidates, and led beside them until a leader in the west registered them again. Version 4 kept the primaries. With 128 real validators and debug logs:
 
 | Time, s | Event |
 | --- | --- |
@@ -19,7 +19,7 @@ candidates, and lead beside them until a leader in the west registers them again
 | 41 to 45 | Both instances of the next leader propose, and the view lasts until its full timeout. |
 | 45 | The next block is final, after a gap of 4.3 slots. |
 
-In the simulator, that partition ends two or three eras. Each era draws new leaders, which all validators must dial.
+In the simulator, that partition ended two or three eras. Each era draws new leaders, which all validators must dial.
 
 **Version 5 also needs more of the machine,** which version 4 nearly filled with 640 validators. These are from one run each of the whole scenario with 128, beside other work, which was heavier during version 5's.
 
@@ -37,6 +37,19 @@ Beyond its capacity, such a network [nearly halts](short-of-cpu-time.md#far-belo
 | --- | --- | --- |
 | While others finalize, a former standby requests its registration only if it reaches a quorum | In one simulated run, 2 of 9 keys moved instead of all, but as many eras ended. It learns of silent peers too late, and a stale silence could delay a real takeover. | No |
 | It refrains while permits have its key's registered approval | It gets only the permits of the east, which lack that. | Not built |
-| A standby probes its primary through relays, and stays a standby while that answers | It would prevent both the candidacy and the eras. Envelopes cannot yet go to the own key, and a primary that reaches no quorum must then say so. | Not built; the most promising |
+| It probes its primary through a relay | No validator reaches both, so that takes two relays. | Not built |
+| Leaders skip a key whose registered approval is in a recent permit | A permit has only the fastest two thirds, and every real takeover would wait for two more blocks. | Not built |
+| **The next three leaders probe the key through six relays, and skip its marked standby while an active instance answers that it reaches a quorum.** | Below | Yes |
 
-This is open, as part of the known issue on CPU time.
+A leader in the east reaches the west, so one relay suffices. Only an answer prevents a registration, so a takeover from a dead primary waits for nothing. If the primary fails while it is cut from its standby, its last answer
+counts for up to 1.5 slots. The answer changes no route, and leaders were always free to omit a registration, so safety is not affected. A stall does not lift the rule, because a registration needs a permit anyway.
+
+The probe costs one signature per key, leader and slot, and six verifications at the relays. The presence had an unused bit from version 4, which now says that its sender reaches no quorum.
+
+| Run | Before | After |
+| --- | --- | --- |
+| 10 simulated validators, 16 slots of the partition, three seeds | 5, 2 and 3 eras | None |
+| 128 simulated validators | 3 eras | None |
+| 128 real validators, the first 52 s, one run each beside other work, which was lighter in the second | A gap of 4.34 slots, p99 12.1 s | 1.07 slots, 4.6 s |
+
+A second host that has never seen its primary is not marked, and is registered as before. Probing for every unmarked candidate would add to each common reboot.
