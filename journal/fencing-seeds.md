@@ -26,6 +26,8 @@ The guess was files, fsyncs or set-up. All files are in memory already, and all 
 So a seed did not become several times cheaper, and it cannot without replacing the storage or the ingress, in which seeds keep finding bugs. The machine matters more: the same seeds took 0.45 core-seconds
 when it was quiet and 1.1 when it was busy. 100,000 seeds need 12 to 30 core-hours.
 
+A later profile was as flat: allocation 18%, Ed25519 17%. What did help was to pin one single-threaded process to each core. At idle priority, the kernel had left 15% of the machine idle while 26 of them waited.
+
 The whole package once grew to 22 GB, because `GOGC=800` also multiplies the live data of parallel scripts. Its tests now have a soft limit of 10 GiB.
 
 ## The three open finds
@@ -53,6 +55,13 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | A branch | 500770 | Catching up | The check | A slow store charged its delay when a job was queued, so a lane stayed blocked for 98 s after the fault had ended. |
 | 2649bbe7 | 300074 | 4 slots | Version 4 | Its recovery skipped two views, at limits that an outage had raised. It stays, as part of the known issue on late finality. |
 | 10d0be05 | 131215 | 4 slots | The system | The only holder of a permit had approved F, and then had a damaged block journal. Half of the stake rebooted, so a mass restart needed that validator, and it refused each proposal for its lower source. With the later faults removed, no permit formed for 15 s, until two operators confirmed, so the stall may be unbounded. The others had [its block only on their disks](permit-without-its-block.md), and now serve it. |
+| c5230ec8 | 1002885 | A transfer is refused | The system | Transactions that waited for a keeper exceeded a congested node's limit by themselves, so it refused all other members. They now count only toward the maximum. |
+| c5230ec8 | 1008511, with open payments | Convergence | The check | In a required wait, a Byzantine leader finalized its own blocks, and omitted the registration. Each ended the wait before the simulated operator reacted. Operators now count those waits as one. |
+| 48f4e1fd | 1011862 | 4 slots | The system; open | After a halt, two Byzantine candidates failed a mass restart, and the view changes waited for the leader, whose limits the halt had raised. Finality took 4.6 slots. This is the known issue on short halts. |
+| f2024a92 | 1014024 | 4 slots | Version 4; open | After a restart of all, both instances of a leader proposed, and the view lasted until raised limits. It is the same known issue. |
+| 76f97824 | 1022980 | A rollback marker on an intact disk | The check | The first write of an entry timed out, and was applied after the store had been emptied. No process can tell that older digest from a newer one. It costs a new incarnation, and `--despite-rollback` for a confirmation. |
+| f86947c4 | 1034407 | Convergence | The check | A member's only keeper was Byzantine for five minutes. Its requests expired, and the simulated client signed again only after a jump of the clocks. |
+| f86947c4 | 1034943 | 4 slots | The system | A validator ignored the Byzantine collector of a view's timeouts, and so had the next proposal for 2.7 s without its view. It now asks that leader for the proof. |
 
 ## Seeds that ran
 
@@ -72,4 +81,10 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 That is 23,575 seeds on changing builds, and not the 100,000 of one build that the goal needs. The runs had only the cores that other work left idle. A further run on dd5dcd45 from 100000 was stopped after
 over 3,700 seeds. `TestRandomForks` passed 800 seeds from 2000, none of which needed the new exemption, and `TestRandomSparseFaults` 200 from 3000.
 
-Every variant of the design is a mutant in `fencing.toml`, and each failed its test in one run of the table.
+Every variant of the design is a mutant in `fencing.toml`. All its mutants failed their tests again at edffff16.
+
+## A burst test that depends on its seed
+
+`TestBurstOnFullLinksKeepsGoodputAndFinality` needs 8,500 settled transfers per second. At 4c310285, seeds 0 to 19 had 7,534 to 11,363, and seven missed that. In those, the links were idle from the eighth second on:
+blocks were final after 170 ms, and stayed at 1,500 to 2,800 items of a possible 5,500 while refused clients retried. The [allowance for retries](overload-delay.md) holds them there, so the result depends on how much
+the first four seconds have admitted. The test and its seed are unchanged.
