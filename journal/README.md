@@ -182,6 +182,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The first record checks of version 5](record-check-of-version-5.md)
 - [The second record check of version 5](second-record-check-of-version-5.md)
 - [The third record check of version 5](third-record-check-of-version-5.md)
+- [The fourth record check of version 5](fourth-record-check-of-version-5.md)
 
 ## Single bugs
 
