@@ -133,6 +133,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The client's root of trust](client-trust-root.md)
 - [When a client leaves a node](client-failover.md)
 - [A busy member's node lags](lagging-node.md)
+- [A nearly full block stopped finality](full-block-stopped-finality.md)
 - [Every pending call dialed a restarted node](redial-storm.md)
 - [One proof for the entries of many blocks](item-proofs.md)
 - [A dishonest node omitted entries whose sum is zero, and misstated old balances](entry-counts.md)

@@ -25,3 +25,23 @@ func TestBacklogOfATenfoldBurstDelaysNoLaterTransfer(t *testing.T) {
 		t.Error(violation)
 	}
 }
+
+func TestBlocksAtTheLimitOfTheRulesAreFinalBesideSmallBatches(t *testing.T) {
+	const blockTransfers, blockCount = 2000, 5
+	t.Parallel()
+	s := NewScript(t, Config{MaxBlockTransfers: blockTransfers})
+	s.WaitForBlocks(2, s.Hosts...)
+	for range blockCount * blockTransfers / 100 {
+		s.Hosts[0].addTransaction(parseRequest(s.signMemberTransfers(0, 100, true)))
+	}
+	for range blockCount {
+		for _, h := range s.Hosts[1:] {
+			h.addTransaction(parseRequest(s.signMemberTransfers(int(h.Node), 1, false)))
+		}
+		height := s.Height()
+		s.WaitWithin(2*Slot, "further block", func() bool { return s.Height() > height })
+	}
+	if !s.Hosts[0].Replica().Batches.AreBlocksFull() {
+		t.Fatal("no block was near the limit")
+	}
+}

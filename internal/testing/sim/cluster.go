@@ -44,6 +44,8 @@ type Config struct {
 	DisablesMassRestart bool
 	// PersistentKeys have a persistent digest store, which their hosts share.
 	PersistentKeys types.Bitmap
+	// MaxBlockTransfers, unless 0, replaces that parameter of the genesis.
+	MaxBlockTransfers uint32
 	// SnapshotIntervalBlocks defaults to 4.
 	SnapshotIntervalBlocks uint64
 	// Degree, unless zero, replaces that of the topology and shrinks its other counts, so that a small cluster has no full mesh.
@@ -134,6 +136,7 @@ func NewCluster(config Config) *Cluster {
 		Seed: config.Seed, Stakes: config.Stakes, Slot: Slot, AccountsPerMember: accountsPerMember,
 		MemberCount: config.MemberCount,
 		Edit: func(genesis *types.Genesis) {
+			genesis.MaxBlockTransfers = cmp.Or(config.MaxBlockTransfers, genesis.MaxBlockTransfers)
 			genesis.Version = cmp.Or(config.GenesisVersion, genesis.Version)
 			genesis.ArchiveNodes = listArchiveNodes(config.ArchiveNodeCount)
 			genesis.UnbondingBlocks = cmp.Or(config.UnbondingBlocks, genesis.UnbondingBlocks)

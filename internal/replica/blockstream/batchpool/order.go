@@ -91,19 +91,16 @@ func (p *Pool) CountOrderableBytes() (sizeBytes int) {
 	return sizeBytes
 }
 
-// OrderVerified marks and returns up to maxCount verified batches for which tryOrder returns true.
+// OrderVerified marks and returns up to maxCount verified batches for which tryOrder returns true, in the order of those calls.
 // Each sender gets an equal turn, and no more batches in the block than remain free.
 func (p *Pool) OrderVerified(maxCount int, tryOrder func(*PooledBatch) bool) (ordered []*PooledBatch) {
-	var queue fairqueue.Queue[types.NodeID, *PooledBatch]
-	for _, batch := range p.batches {
-		if batch.IsVerified() && p.isOrderable(batch) {
-			queue.Push(batch.Sender, batch)
-		}
-	}
 	counts, smallCounts := maps.Clone(p.orderedCounts), maps.Clone(p.smallCounts)
 	freeSmallCount := sharedSmallBatchCount - sumCounts(smallCounts)
-	for len(ordered) < maxCount && queue.Len() > 0 {
-		sender, batch := queue.Pop()
+	for _, batch := range p.listCandidates() {
+		if len(ordered) >= maxCount {
+			break
+		}
+		sender := batch.Sender
 		if p.isCountedAsSmall(batch) {
 			if smallCounts[sender] >= max(expectedBatchCount, freeSmallCount) {
 				continue
@@ -117,13 +114,29 @@ func (p *Pool) OrderVerified(maxCount int, tryOrder func(*PooledBatch) bool) (or
 			ordered = append(ordered, batch)
 		}
 	}
+	p.MarkOrdered(ordered)
+	return ordered
+}
+
+// listCandidates returns the verified batches that can be ordered, with their senders in rotation.
+// While blocks are full, the small ones are first.
+func (p *Pool) listCandidates() (candidates []*PooledBatch) {
+	var queue fairqueue.Queue[types.NodeID, *PooledBatch]
+	for _, batch := range p.batches {
+		if batch.IsVerified() && p.isOrderable(batch) {
+			queue.Push(batch.Sender, batch)
+		}
+	}
+	for queue.Len() > 0 {
+		_, batch := queue.Pop()
+		candidates = append(candidates, batch)
+	}
 	if p.AreBlocksFull() {
-		slices.SortStableFunc(ordered, func(left, right *PooledBatch) int {
+		slices.SortStableFunc(candidates, func(left, right *PooledBatch) int {
 			return CompareSizes(left.Batch, right.Batch)
 		})
 	}
-	p.MarkOrdered(ordered)
-	return ordered
+	return candidates
 }
 
 // CompareSizes puts small contents before the others. A full block skips its last transactions, which their

@@ -104,3 +104,25 @@ func TestBatchesAreNotVerifiedWhileTheNodeIsBehind(t *testing.T) {
 		t.Fatalf("%d bytes wait for the verifier, expected both batches", p.CountUnverifiedBytes())
 	}
 }
+
+// The leader's stream names the batches in the order of the calls, and the leader executes them in the order of the result.
+func TestFullBlocksOrderSmallBatchesFirstInTheOrderOfTheCalls(t *testing.T) {
+	p := newTestPool()
+	p.history.recordBlock(0, p.EstimateFullBlockBytes())
+	for position, sender := range p.ListDisseminatorsAt(0)[:4] {
+		batch := newTestBatch(sender)
+		if position%2 == 0 {
+			batch.Bytes = slices.Repeat(batch.Bytes, smallContentBytes)
+		}
+		batch.MarkVerified()
+		p.AdmitBatch(batch, false)
+	}
+	var tried []*PooledBatch
+	ordered := p.OrderVerified(types.MaxBatchesPerBlock, func(batch *PooledBatch) bool {
+		tried = append(tried, batch)
+		return true
+	})
+	if len(ordered) != 4 || len(ordered[1].Bytes) != 1 || len(ordered[2].Bytes) == 1 || !slices.Equal(ordered, tried) {
+		t.Errorf("the result is %v and the calls had %v, expected the same 4 batches with the 2 small ones first", ordered, tried)
+	}
+}
