@@ -62,6 +62,7 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | 76f97824 | 1022980 | A rollback marker on an intact disk | The check | The first write of an entry timed out, and was applied after the store had been emptied. No process can tell that older digest from a newer one. It costs a new incarnation, and `--despite-rollback` for a confirmation. |
 | f86947c4 | 1034407 | Convergence | The check | A member's only keeper was Byzantine for five minutes. Its requests expired, and the simulated client signed again only after a jump of the clocks. |
 | f86947c4 | 1034943 | 4 slots | The system | A validator ignored the Byzantine collector of a view's timeouts, and so had the next proposal for 2.7 s without its view. It now asks that leader for the proof. |
+| f514a5ce | 1039741 | A transfer's 6.5 slots | The system; open | On links of 2 Mbit/s, correct nodes sent 50 to 95 kB/s each of checks for a flood of stray votes. Late probes added relays and failed views, and the transfer took 6.6 slots or more. The checks pause only while a block is overdue. |
 
 ## Seeds that ran
 
