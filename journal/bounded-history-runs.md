@@ -24,10 +24,32 @@ Memory and disk level off. **The run failed its limit on CPU time**, with a grow
 A second run of nine minutes on the busy machine started the repeats at minute 8. It cost 15 to 18 µs in its first five minutes, and 19 µs in the ninth. So a busy machine alone can explain the
 second rise. The repeats seemed to add about 5%, which is within that noise. The first rise remains unexplained, and needs a run on an idle machine.
 
+### The cause of the first rise
+
+The next runs had reserved cores of a busy machine, and a `perf` profile of each minute. The difference between two minutes' call graphs showed what the list of top functions had hidden.
+**It was no pruning, snapshot or garbage collection.** Once the node has dropped old IDs, it asks three archive nodes about each request of another member, and 636 of the 640 members have no node.
+A round costs about 0.4 ms, spread over the ingress, the resolver, TLS, the kernel and the scheduler, and a request had 100 transfers. Longer searches of the ID filters add 1 to 2%.
+
+| Build | Before pruning, µs per transfer | Afterwards | The load generator, before and afterwards |
+| --- | --- | --- | --- |
+| Unchanged, stopped after 18 minutes | 12.7 to 13.2 | 14.0 to 15.2 | 21.6 to 22.9; 21.3 to 23.8 |
+| One round per 20 ms, 9 minutes | 12.5 to 13.7 | 14.0 to 14.5 | 21.1 to 23.3; 21.6 to 22.2 |
+| One round per 1/20 slot, and per 20 ms in a slot's last quarter; the 30 minutes | 12.5 to 13.1 | 13.3 to 15.0 | 20.6 to 21.8; 21.6 to 24.6 |
+
+The second row was a wrong guess: the lab sends every 5 ms, but to four nodes in turn, so there was nothing to merge. The third has 40 rounds per slot instead of 100.
+
+@@PRUNE@@
+
+The design without this cost lets the attestation stand for the lookup, and saves a round trip too. It was not built: the ingress would have to learn of a refusal later, and
+a mistake there reports a settled ID as expired.
+
 ## Lost archive nodes
 
 `long/lost-archives.toml` passed twice. It settled 720,000 transfers and sent 7,213 old IDs again. None was paid twice, and no slot was missed. p99 was 1.79 s, and 1.30 s
-with [pruned headers](pruned-headers.md). The scenario has no archive node that lies; the simulator has.
+with [pruned headers](pruned-headers.md). A third run passed with 1.37 s.
+
+`long/lying-archives.toml` has two of five archive nodes attest every ID, hide every outcome and corrupt their other answers, while a member's node is erased. Its one run settled 600,000 transfers at a p99 of 1.43 s,
+and paid none of 4,829 old IDs twice. No node logged a warning about the liars, so a control run let three of five lie. That paid old IDs twice, as it must, and the checker reported them.
 
 Other runs found three bugs.
 
@@ -44,7 +66,7 @@ The intact node had been killed before it wrote its due snapshot. The next one w
 
 A node now writes a snapshot at its start if the schedule shows that it missed one. It takes the state before the tip, because only that has a root in a final block.
 The stall fell to 12.4 s, and was 22 s on crowded cores. The lab's usual waits of four slots and one minute of backfill still failed. The key `expect_download` sets eight slots, the
-promised 16 s, and 15 minutes. The scenario was not run again with it.
+promised 16 s, and 15 minutes. With it and [stall snapshots](stall-snapshot.md), the scenario passed.
 
 Backfill from a single source reached 0.3 to 1 MB/s per node. Staying with the source that had last answered gained nothing (12.9 against 13.4 s), and concentrated the load. It was not committed.
 
@@ -55,7 +77,7 @@ Backfill from a single source reached 0.3 to 1 MB/s per node. Staying with the s
 | Longest gap, s | 27.7 | 27.6 | 27.8 | 29.5 | 27.8 | 29.5 | 27.9 | 27.6 |
 
 The members differ by one slot at most. But **the gap misses the deadline of 16 s**: the snapshot takes 15 s, and the blocks after it 11 to 15 s. In a shorter variant the gap was
-18 s, with the links about 75% full.
+18 s, with the links about 75% full. [Stall snapshots](stall-snapshot.md) have since cut it to 11 s.
 
 ## A billion earlier IDs
 
