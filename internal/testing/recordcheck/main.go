@@ -46,6 +46,7 @@ var (
 	hubCount             = flag.Int("hub-writers", 12, "concurrent payers of each hub; 0 starts no gateway")
 	readerCount          = flag.Int("readers", 6, "concurrent readers")
 	bulkPercent          = flag.Int("bulk-percent", 1, "percentage of transactions with up to 1,024 transfers")
+	blockTransferLimit   = flag.Uint64("block-transfers", 0, "max_block_transfers to enact, which fills the blocks; use it with -bulk-percent 0")
 	liePercent           = flag.Int("lie-percent", 0, "percentage of false responses from each gateway's first -lying-nodes nodes")
 	lyingNodeCount       = flag.Int("lying-nodes", 1, "number of a gateway's three nodes that lie with -lie-percent")
 	retention            = flag.Duration("retention", 30*time.Second, "retention of every node")

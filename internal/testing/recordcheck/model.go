@@ -629,7 +629,9 @@ func decideProposals(height, totalStake uint64) {
 		case "resume":
 			suspensions[p.content.Member] = suspensions[p.content.Member].setValue(height, 0)
 		case "set-parameter":
-			blockReward = p.content.Value
+			if addCount("enacted "+string(p.content.Parameter), 1); p.content.Parameter == "block_reward_minor_units" {
+				blockReward = p.content.Value
+			}
 		}
 	}
 }
