@@ -38,7 +38,9 @@ A round costs about 0.4 ms, spread over the ingress, the resolver, TLS, the kern
 
 The second row was a wrong guess: the lab sends every 5 ms, but to four nodes in turn, so there was nothing to merge. The third has 40 rounds per slot instead of 100.
 
-@@PRUNE@@
+**That run still failed its limit**, with a growth of 17.9% in its worst minute. It settled all 36 million transfers at a p99 of 2.32 s, paid no old ID twice, and levelled off at 511 MiB.
+The machine caused much of the growth, but how much is uncertain. In minutes in which the generator was as fast as at the start, the node had 13.3 to 13.5 µs, or 6 to 8% more. Relative to the generator
+it grew by at most 5.5% in any minute. Relative to the signature checks in its own profile, it grew by 11%. Only an idle machine can decide the 10%.
 
 The design without this cost lets the attestation stand for the lookup, and saves a round trip too. It was not built: the ingress would have to learn of a refusal later, and
 a mistake there reports a settled ID as expired.
