@@ -33,6 +33,8 @@ type snapshotSchedule struct {
 	// itemCounts has one sum per interval since the last multiple of the longest distance.
 	itemCounts       [maxSnapshotIntervals]uint64
 	isDue, isWriting bool
+	// hasChosenHeight is set by the first snapshot height of this process.
+	hasChosenHeight bool
 	// delayed, unless nil, is the snapshot that waits for drawWriteDelay.
 	delayed *ledger.Snapshot
 	// onWritten, unless nil, answers the probe that waits for the current write. stallHeight is the tip of the last stall snapshot.
@@ -57,6 +59,7 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, acc
 	}
 	if intervalCount == maxSnapshotIntervals {
 		clear(s.itemCounts[:])
+		s.hasChosenHeight = true
 		return true
 	}
 	var totalItemCount uint64
@@ -66,10 +69,11 @@ func (s *snapshotSchedule) isSnapshotHeight(height uint64, itemCount uint32, acc
 	}
 	// Increments need a snapshot, and the item counts lack the blocks before the start.
 	needsIncrements := s.startHeight > 0 || totalItemCount >= largeSnapshotItemCount
-	isFirstOfProcess := needsIncrements && height <= s.startHeight+s.SnapshotIntervalBlocks
 	maxItemCount := max(largeSnapshotItemCount, accountCount/accountsPerLargeStateItem)
 	requiredItemCount := min(max(accountCount/accountsPerItem, minSnapshotItemCount), maxItemCount)
-	return totalItemCount >= requiredItemCount || isFirstOfProcess
+	isChosen := totalItemCount >= requiredItemCount || (needsIncrements && !s.hasChosenHeight)
+	s.hasChosenHeight = s.hasChosenHeight || isChosen
+	return isChosen
 }
 
 func (s *snapshotSchedule) observeFinalized(event *ledger.Finalized) {

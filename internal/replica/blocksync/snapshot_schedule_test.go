@@ -29,3 +29,18 @@ func TestOnlyOverloadedHostsSpreadTheirSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func TestChainThatBecomesBusyTakesItsFirstSnapshotAtTheNextInterval(t *testing.T) {
+	const accountCount, intervalBlocks, firstBusyHeight = 10_000_000, defaultSnapshotIntervalBlocks, 20
+	schedule := &snapshotSchedule{Syncer: new(Syncer)}
+	schedule.SnapshotIntervalBlocks = intervalBlocks
+	var heights []uint64
+	for height := uint64(1); height <= 3*intervalBlocks; height++ {
+		if schedule.isSnapshotHeight(height, uint32(min(height/firstBusyHeight, 1))*24_000, accountCount) {
+			heights = append(heights, height)
+		}
+	}
+	if !slices.Equal(heights, []uint64{2 * intervalBlocks}) {
+		t.Errorf("snapshot heights are %v, expected only %d", heights, 2*intervalBlocks)
+	}
+}
