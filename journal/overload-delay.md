@@ -95,3 +95,22 @@ and the allowance grew by a percent per block. The client followed the node down
 
 Now a block below 256 KiB gives retries at least that much, and the allowance doubles while blocks are below 1 MiB or a third of the overload's. The client's rate for retries doubles in each slot without a refusal.
 Unit tests drain that backlog in three blocks at the node, and within five slots at the client. The run with 1,000 validators was not repeated for this entry.
+
+## Retries fill two thirds of the capacity
+
+After an overload, links and cores stayed idle while clients held refused transfers. The allowance doubled only up to a third of the overload's block, and then grew by under 1% per block.
+It now grows in proportion until blocks have half that size, or 1.5 MiB. With 60% and 2 MiB, three seeds of the burst on full links gained 0 to 4%; the chosen values were not timed alone. The plateau near two thirds remains, because [faster growth](overload-backlog.md) delays new transfers.
+
+Single runs of `scenarios/long/`, with four hardware threads for the load and the validators together, on a busy Xeon:
+
+| File | c5230ec8 | 65b45c6a |
+| --- | --- | --- |
+| `overload.toml` | Not run | 20,543/s; refusals take 0.6 s |
+| `overload-flood.toml` | Not run | 18,633/s; 1.2 s |
+| `overload-burst.toml`, in the burst | 8,287/s; 3.2 s; a p99 of 2.4 s afterwards | 9,281 and 10,363/s; 3.4 s; 2.5 and **9.8 s** afterwards, which was not traced |
+| `tenfold-burst.toml`, in the burst | 17,576/s; **fails** with 4.05 s afterwards | 19,631/s; **fails** with 3.35 s afterwards, against a limit of 3 s |
+
+24,000/s is not the capacity for `overload-burst.toml`. Its requests have 20 transfers, mostly of members without a node, and a steady 17,000/s of those settled only 14,400/s.
+Nearly all of its requests are retries, and two thirds of 14,400 is about what it settles.
+
+With default retries, slow refusals were almost all of whole requests, so they did not wait for an admitted part's block. Their median was 0.9 s and their p99 5 s. The likely cause, not confirmed, is the wait for a quarter of a core.

@@ -34,13 +34,36 @@ A wrong guess was that the network could settle ten times the rate. The machines
 
 ## Results
 
-To be completed.
+`scenarios/wan/restart-all.toml`, on reserved hardware threads of a busy Xeon, which also ran the load and the emulated links. Each pair is one run: the worst p99 of any 10 s after the kill, and after the power loss.
+The phase of the kill in its slot differs between runs, and moves a result by up to 2 s.
+
+| Validators; threads | c5230ec8 | With the changes at the node | With the client's too |
+| --- | --- | --- | --- |
+| 24; 12 | 16.7 and 15.9 | 10.5 and 13.6 | 10.6 and 10.4 (65b45c6a). An early version had 10.4 and 14.3. |
+| 9; 12 | 7.0 and 10.1 | | 6.0 and 10.2 (65b45c6a). An early version had 4.7 and 9.8. |
+| 9; 8 | 8.5 and 11.8 | | 7.1 and 13.2; 10.1 and 9.1 (a4dcacfe). An early version had 9.9 and 10.7. |
+
+**The scenario fails its limits.** With 24 validators on 12 threads, the starts and the backlog need more CPU time than the goal allows. With nine, the gain is within the noise:
+each is a disseminator and has a ninth of the load, so the old admission refused nothing on 12 threads. Every transfer had its receipt in all runs.
+
+The run with 6.0 s, in seconds after the last seal:
+
+| Until | What happened |
+| --- | --- |
+| 1.1; 2.1 | The kill; the start |
+| 2.9 | The snapshot and four increments are restored. |
+| 3.1 | Two blocks are executed again, and the API opens. |
+| 3.5 | The first query ends, and the clients resume. |
+| 4.0 | An empty block is final. |
+| 5.1 | 10,600 transfers are final. At that seal, 5 MB were at the leader, but a quorum had not reported them. |
+| 6.2 | The other 58,000 are final. |
 
 ## What failed
 
 - **The allowance first started with any overdue block.** At the start of a burst on full links, blocks are overdue too. Each node then held two earlier blocks, and `TestBacklogOfATenfoldBurstDelaysNoLaterTransfer`
   had a p99 of 6.4 s. A [node with a slow link](lagging-node.md) also kept its clients for longer.
 - **It also counted missed slots by the blocks' slots.** After an outage of 2 s the first block takes the next slot, so it saw none.
+- **The resumed backlog was not spread.** Every node had failed recently, so none qualified as a [substitute](lagging-node.md). 4 MB waited at one node for its attestations, for up to 6 s.
 - **Retries waited 4 to 8 s during an outage, and only the poll woke them.** A node whose status is unavailable was then found late. Any successful retry now ends the outage.
 
 ## What remains
@@ -48,6 +71,7 @@ To be completed.
 | Part | Option | Why it was not built |
 | --- | --- | --- |
 | The first block is nearly empty, and the second waits for its slot's end. | Give the first block an earlier missed slot, so that the second can follow at once. | It changed nothing in six simulated outages of 2 s, which leave no such slot. For longer ones it may save a second, but block time would lag. |
+| A busy member's backlog stands in its connection for over 300 ms, and the node refuses a part as overloaded. In one run, the oldest transfers came a block after the rest, probably for that reason. | Exempt the allowance for a stall from that rule. | Found too late to test beside an overload. |
 | The restore takes 0.5 s of a fast core, and the history index 0.2 s. | Huge pages; smaller memtables | [Earlier runs](cpu-memory-costs.md#huge-pages) found no gain from the first. The second costs merges all the time. |
 | Dials and the first query follow the restore. | Overlap them with it. | With one core, that saves only their round trips. |
 
