@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 func TestLaunchNeedsOneConfirmation(t *testing.T) {
@@ -169,4 +171,39 @@ func TestWhollyRestoredSetResumesAfterAnAcceptedRollback(t *testing.T) {
 	s.config.Exempt = BeyondExemptions
 	s.WaitWithin(Slot, "confirmation", s.Hosts[0].ConfirmRolledBackDisk)
 	s.requireActiveWithin(finalityTarget, s.Hosts)
+}
+
+// A relay delays the notice that a candidate sent before its confirmation. Leaders must still count it as registered.
+func TestLateRelayedNoticeDoesNotHideAConfirmation(t *testing.T) {
+	knownissue.ExpectFailure(t, "A late relayed message can hide a confirmation.", "counts a registered stake", checkLateRelayedNotice)
+}
+
+func checkLateRelayedNotice(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{30, 40, 30}})
+	s.allowRequiredWaits()
+	leader, confirmed := s.Hosts[1], s.Hosts[2]
+	var earlierNotice []byte
+	s.onSend = func(m *Message) {
+		if m.Kind == wire.KindIncarnation && m.From == confirmed {
+			earlierNotice = m.Payload
+		}
+	}
+	s.Hosts[0].CutPower()
+	rebootHosts(s.Hosts[2:])
+	s.RunFor(4 * Slot)
+	s.onSend = nil
+	undo := s.DropKinds(wire.KindProposal)
+	if !confirmed.ConfirmIntactDisk() {
+		t.Fatalf("%v refuses the confirmation", confirmed)
+	}
+	s.RunFor(ReactionTime)
+	origin := confirmed.Replica().Peers.SelfPeer()
+	if err := leader.Replica().Context.DispatchRelayed(origin, wire.KindIncarnation, earlierNotice); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(Slot)
+	if stake := leader.Replica().Consensus.BuildReport().Fencing.RegisteredStake; 2*stake <= s.Registry().Set.TotalStake() {
+		t.Errorf("%v counts a registered stake of %d, expected over half of %d", leader, stake, s.Registry().Set.TotalStake())
+	}
+	undo()
 }
