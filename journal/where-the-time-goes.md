@@ -87,8 +87,69 @@ In B, the chain was too young for a snapshot, so every node executed it again fr
 The rest of the 19.7 s is the backlog: members whose nodes start last, [dials](redial-storm.md), and admission, which lets retries in slowly.
 
 C ended with a real power loss of all machines. Finality returned after about 10 s, and nothing final was lost. **But 2,614 transfers got no receipt before their clients gave up**, and 1,399 of those had settled.
-On an idle network, a node kept refusing retries: [its allowance sustained itself](overload-delay.md#an-allowance-that-sustained-itself). d573b94d fixes that in unit tests. It has not run with real processes.
+On an idle network, a node kept refusing retries: [its allowance sustained itself](overload-delay.md#an-allowance-that-sustained-itself). d573b94d fixes that in unit tests. Runs D to F confirm it.
 [restart-of-all.md](restart-of-all.md) continues from here.
+
+## The table after the changes to restarts
+
+Three runs on one cluster with IFMA, whose median machine was 33% busy and had 6% of steal time. Every validator has a persistent digest store on its machine's disk.
+Besides the 12,000/s, the third site's own clients send 600/s. The 150 smallest validators equivocate at 105 s, beside 3,000 valid and 3,000 forged records. Each figure is the p99 of the worst 10 s.
+
+| Window | D: bb2e2ff2 | E: bb2e2ff2 | F: 5098fc9b with 3a15455e, and 36,000 status queries/s | Goal |
+| --- | --- | --- | --- | --- |
+| No fault | **2.60** | **2.61** | **2.61** | 2.5 |
+| The site is cut off | 2.83 | 2.93 | **3.11** | 3 |
+| It returns | **3.08** | 2.66 | **3.19** | 3 |
+| It loses power for 8 s | 2.92 | 2.73 | 2.78 | 3 |
+| Its own clients in those three | **4.45** | **4.63** | **4.38** | 4 |
+| Its links lose 10% | 2.75 | **3.03** | 2.69 | 3 |
+| 150 equivocate | 3.00 | **4.19** | 2.69 | 3 |
+| All are killed, and start 1 s later | **12.7** | **12.2** | **8.5** | 6 |
+| All machines lose power for 3 s | **14.2** | **15.9** | **11.7** | 10 |
+
+Every transfer got its receipt, and none was refused. `marrow-lab check` passed on 20 of the 21 shards; I stopped the nodes before F's small shard had read the final ledger.
+The longest gap with a quorum was 1.24 slots, and each of the 150 penalties was final within 2.23 slots. A power loss here drops the writes that were not synced.
+
+- **D and E had no snapshot.** Their load began at height 19, so the first interval had too few transfers for one, and the next was due after 1.25 million. 720 validators executed the chain from genesis, and were up after 4.5 s.
+  The 280 that had restarted before took 1.8 s. A chain now takes its first snapshot whenever it becomes busy, which is F's gain of about 4 s.
+- **F's restart:** the median node was up 2.05 s after the kill, and the first block was final at 4.2 s. Three views failed before it, as their leaders were not up yet. The backlog took two more blocks, until 6.9 s. The slowest tenth of the nodes finalized 1 to 2 s later than the rest.
+- **E's 4.19 s and F's 3.11 and 3.19 s are late receipts, not late blocks.** Most of their slowest 1% belong to one member, whose receipts came 1.8 to 2.6 s after its node's finality. Whether its node, its load machine or their link was slow is not traced.
+
+### A rolling upgrade
+
+1,000 validators of 5a69bec9 got 12,000/s, and a seventh of them restarted with bb2e2ff2 every 12 s. Every transfer got its receipt, all six shards passed the check, and the longest gap was 1.26 slots.
+The worst 10 s had **5.9 s**, counting the clients of the restarting nodes: in version 4's full mesh, a node needs seconds to reach the others. From 10 s after the activation, p99 was 2.5 to 2.7 s.
+53 nodes of the last seventh logged an invalid batch in the second in which version 5 began, just before they had to exit.
+
+### The brief's failures among 640
+
+One run of F's build with 640 validators, at 4,000/s and 600/s at the third site. That site has 200 validators, with 31% of the stake. All seven shards passed the check, every transfer got its receipt, and the longest gap with a quorum was 1.21 slots.
+
+| Fault | Worst 10 s; that site's clients | |
+| --- | --- | --- |
+| None | 2.36; 2.41 | |
+| 150 equivocate, with 6,000 records | 3.19; 2.48 | One penalty each, within 1.83 slots |
+| The 200 lose power for 5 s, and half start from disks that are 32 s old | 4.08; 3.81 | All were `active` within 9 s of their start, without a penalty |
+| All machines lose power for 3 s | 8.47; 8.65 | No operator |
+| The 153 honest keys of that site get standbys at the others, and it is cut off | 3.72; 3.97 | The standbys took over 6.0 to 8.1 s after the command for the cut |
+| It returns, and later the standbys are killed | 2.60; 3.36 | The first hosts took over in 2.8 s |
+
+So takeovers meet their 10 s with a core each, while [`640/failover-pairs.toml` fails](short-of-cpu-time.md) on 32 cores. This run lacks that scenario's partition between east and west.
+The brief's first failure, a day of votes, is only in [the vote index's benchmark](vote-index.md).
+
+## 160 validators on a slow cluster
+
+At b25b4a83, 100,000/s overloaded this cluster within a minute: it settled 75,000 to 80,000/s, with the median machine 83% busy. A leader on a slow host sealed with up to 32 MB unverified. I stopped that run.
+
+| 60,000/s | CPU per transfer in the node; in the tunnel | Batches per block | p99 |
+| --- | --- | --- | --- |
+| c5230ec8, 70 s | 9.7 µs; 6.3 µs | 1,205 | 3.1 to 3.3 s in the four shards that I read |
+| b25b4a83, its first 70 s | 9.4 µs; 6.1 µs | 844 | 3.2 to 5.5 s per 10 s |
+| b25b4a83, ten minutes | 9.6 µs; 6.2 µs | | **4.78 s**; 10.5 s in the worst 10 s |
+
+All 36 million transfers got a verified receipt. The shards' final read of every block timed out or was stopped, so `marrow-lab check` did not run.
+Blocks were final after 0.42 s throughout. The slow windows coincide with a few nodes that were seconds behind, among them the second largest member's, and three load machines had 19 to 44% of steal time.
+So these machines are a third slower than the first cluster's 6.5 to 6.9 µs, and the larger batches gain about 3% here. **100,000/s within 5 s remains unshown.**
 
 ## 30,000 transfers/s
 
@@ -106,6 +167,10 @@ Without the third site, a quorum needs 67 of the remaining 70% of the stake, so 
 
 So one virtual core does not carry 30,000/s among 1,000; the target has two. The largest avoidable cost was [the number of batches](batch-sizes.md). The rest of the profile is flat: signatures 12%, execution 11%, writes to the page cache 6%, the history index 6%.
 
+**With two cores each** (250 machines, F's build), one run of 66 s settled all 1.98 million transfers, and the median machine was 31% busy.
+The worst 10 s had **3.12 s** without a fault (goal 3; those were the first after the launch, and the next had 2.5 to 2.7 s), 2.63 s while the site was cut off, and 3.71 s after its return (goal 4).
+That is no capacity figure: it is not ten minutes, the site lost no power, and the machines were gone before the shards had read the final ledger.
+
 ## 500 ms slots
 
 One run of c5230ec8 with 640 validators on those machines, at 4,000/s for 50 s, missed no slot. The generator began 7 s late, so the first 20 s do not count. Then p50 was 0.76 s, and the worst 10 s had a p99 of **1.28 s** (goal 1.2).
@@ -117,10 +182,10 @@ The median block was final 0.29 s after its slot. The slowest 1% missed one seal
 | --- | --- | --- |
 | 100,000/s within 5 s | Machines are 83% busy, so the slowest fall behind, and their members' load has to move. | 12.8 of the slowest 1%'s 15.7 s precede the successful attempt. |
 | 2.5 s among 1,000 | Transfers miss a seal that is a third of a second away, and finality and the receipt take 0.4 to 0.5 s. | The slowest 1% above |
-| 30,000/s among 1,000 | Not run. The cost per batch is the first thing to cut. | 45% of 15 µs |
-| A restart of all within 6 s | The start itself, and then the admission of the backlog | 7 s to the first block, and 19.7 s for p99 |
+| 30,000/s among 1,000 | Two cores each carry it for a minute, and one does not. | 15 µs per transfer |
+| A restart of all within 6 s | The start itself, leaders that are not up yet, and two blocks of backlog | 4.2 s to the first block, and 8.5 s for p99 |
 
-Also not run at this size: a rolling upgrade, 500 ms slots, and three runs on one commit.
+Not run: ten minutes at 30,000/s, 100,000/s among 1,000, and 100 million accounts on many machines.
 
 ## Questions that need many machines
 
