@@ -63,6 +63,9 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | f86947c4 | 1034407 | Convergence | The check | A member's only keeper was Byzantine for five minutes. Its requests expired, and the simulated client signed again only after a jump of the clocks. |
 | f86947c4 | 1034943 | 4 slots | The system | A validator ignored the Byzantine collector of a view's timeouts, and so had the next proposal for 2.7 s without its view. It now asks that leader for the proof. |
 | f514a5ce | 1039741 | A transfer's 6.5 slots | The system; open | On links of 2 Mbit/s, correct nodes sent 50 to 95 kB/s each of checks for a flood of stray votes. Late probes added relays and failed views, and the transfer took 6.6 slots or more. The checks pause only while a block is overdue. |
+| 3a15455e | 1045941 | A transfer's 6.5 slots | The system; open | Again many checks of stray votes and envelopes, and blocks that took up to three slots. Its links were not examined. |
+| 3a15455e | 1045439 | 4 slots | The system; open | A relay delivered a candidate's earlier notice 1 ms after the direct one with its confirmation. The leader counted it as a candidate, and skipped three views in a row. Ignoring the relayed notices of a connected instance makes the seed pass. |
+| 3a15455e | 1053117 | Convergence | Probably the check; open | After a turnover, one of two archive nodes was gone and the other erased. It never got the IDs of three pruned blocks from a validator with a third of the stake. The manual promises that only in version 4. |
 
 ## Seeds that ran
 

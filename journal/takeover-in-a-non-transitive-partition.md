@@ -52,4 +52,14 @@ The probe costs one signature per key, leader and slot, and six verifications at
 | 128 simulated validators | 3 eras | None |
 | 128 real validators, the first 52 s, one run each beside other work, which was lighter in the second | A gap of 4.34 slots, p99 12.1 s | 1.07 slots, 4.6 s |
 
+With 640 on an idle machine, alternately, **the scenario still fails all three times**, but no longer collapses. The host withheld more time from the first two runs of c5230ec8, which may explain a part of that.
+
+| 640 validators | c5230ec8 | 1d295c68 |
+| --- | --- | --- |
+| Longest gap with a quorum, slots (limit 4) | 25.3, 18.8, 2.72 | 8.82, 4.03, 3.96 |
+| Longest takeover, s (limit 10) | 28.8, 28.0, 10.7 | 17.5, 12.2, 11.3 |
+| Transfers without a receipt, of 68,000 | 33,742, 39,209, 0 | 0 |
+
+The remaining stalls come when the 49 killed primaries start again, and the late takeovers follow the pause of the second hosts 8 s later. They were not traced.
+
 A second host that has never seen its primary is not marked, and is registered as before. Probing for every unmarked candidate would add to each common reboot.
