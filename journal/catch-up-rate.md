@@ -66,6 +66,17 @@ guards the result: at its 2.9 Mbit/s the lowest serving rate already fills the l
 With the changes, `TestWAN/40mbit` with 24 validators caught up in 14.5 s, at a p99 of 2.39 s. `TestRandomFaults` passed 1,500, 1,000 and 600 seeds on three successive builds,
 and the sparse and the resource variant 60 each.
 
+## 100 million accounts
+
+One validator, the load of 100,000 transfers/s and an erased observer shared six reserved cores of a busy machine, with their data on a tmpfs.
+
+| The observer starts after | Result of one run |
+| --- | --- |
+| 400 s | It downloaded and installed a snapshot of 1,048 MiB in 15.4 s. The run did not record its height afterwards. |
+| 200 s | It fetched no snapshot, and replayed. It stood still for 20 s at height 32, and then gained only 0.4 blocks per second on the chain. **After 132 s it was still 40 blocks behind.** |
+
+So the download is fixed, but a complete catch-up at that rate is not shown. Whether the six cores or the single source limited the replay was not examined.
+
 ## Not run
 
-100 million accounts, and 350,000 transfers/s with a single source. Neither fitted on the shared machine.
+350,000 transfers/s with a single source did not fit on the shared machine.
