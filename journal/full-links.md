@@ -100,3 +100,27 @@ seed showed the fault any more: see [simulator.md](simulator.md#margins). The ch
 A relay was charged for batches that the recipient refused, so eight blocked signers could get a correct relay throttled. Remembering each refused key would take
 unbounded memory. The recipient now decides from the header, before it decompresses or verifies anything, and charges a 32nd of the size, which the windows of all
 32 disseminators together cannot exhaust.
+
+## Version 5 with members on their own nodes
+
+`wan/25mbit.toml` had not run since the lab's default load changed to UUIDs and own nodes. These are single runs of 837373c4, on a machine that also ran tests.
+
+| Run | Cores | p99 before, during and after the cut, s | Result |
+| --- | --- | --- | --- |
+| As it is | 16, shared | 24.9, 17.2, 20.6 | Fails |
+| As it is | 24, with priority | 5.1, 3.9, 27.6 | Fails; the site caught up in 70 s |
+| With `any_node` and `counter_ids`, as in version 3 | 24, with priority | 2.8, 2.9, 3.2 | Passes; 46 s |
+
+In the second run, member 0 had 27% of the load, and 97% of the transfers that took over 4 s. Its node receives those as JSON, forwards them and returns their receipts, on the link that also carries everyone's batches.
+I take that link to be full, but did not measure it, or separate the two options. The scenario keeps its load and its limit, and so fails. A node with a busy member could become a leaf of the trees, and serve no catch-up.
+
+Other runs of `scenarios/wan/` at that commit:
+
+| File | Cores | Result |
+| --- | --- | --- |
+| `short-slots.toml` | 16, shared | Passes |
+| `site-failure.toml` | 16, shared | Fails, with up to 12.7 s after the site's return |
+| `site-failure.toml` | 22, with priority | Fails only without a fault, by 2.55 s against 2.5. The faults have 2.55 to 2.77 s, and the failed site's clients 2.86 s. |
+| `burst.toml` | 16, shared | Fails: 594,572 of 1,176,000 transfers got no receipt, of which 485,974 were not sent. The generator was up to 2.2 s late. No slot was missed. Not traced. |
+
+`100mbit`, `40mbit`, `12mbit`, `bridge`, `crowded`, `long-outage`, `mixed-faults` and both `instant-payments` files did not run at this commit.
