@@ -13,9 +13,26 @@ The load had old IDs, holds, queues, returns, recalls, withdrawals and five offe
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 579ac592 | 231, 412 | 453,134 | 28,757 | 29,989 | 135,909 | 16.1 s | **Failed:** find 3, and two gaps of finality against 4 s |
 | edffff16 | 231, 431 | 453,009 | 27,861 | 27,450 | 135,781 | 1.8 s | No violation |
+| ef9dd7be, with the final product code | 219, 421 | 404,670 | 27,323 | 27,522 | 128,850 | 1.4 s | No violation |
 
 Both gaps were in the first 45 s, before any node was upgraded, so only code of 5a69bec9 ran. Another network of 640 validators still used the machine, at a load of 609.
 This time a separate process timed an fsync four times a second. Those took 0.3 to 1.2 s during exactly that period, and a block needs several in a row. The earlier checks lacked such a probe, so their gaps stay unexplained.
+
+In the last run the deadline of a penalty never ran, so it timed none. All five offenders were penalized once. The run before it timed them at up to 1.2 s.
+
+## Further runs, and full blocks
+
+These ran on shared cores. Another check found that finality stalled after a nearly full block, because the leader executed another order of batches than it had sent.
+No record check could have found that, since its blocks were never full. `-block-transfers` now enacts a low limit, and the stall then shows within 10 s.
+
+| Commit | Run | Seconds | Faults: nodes | Settled | Result |
+| --- | --- | --- | --- | --- | --- |
+| b470e2d3 and the new load | A trial | 80 | | | No violation |
+| edffff16 | Large transactions, with restarts and lost disks | 240 | 24 | 715,345 | No violation. The load was too low for increments. |
+| 68d96b09 | Three archives, five persistent stores | 720 | 120 | 486,832 | No violation |
+| 68d96b09 | Full blocks | 70 | 0 | 1,019 | **Failed:** that stall |
+| With its fix, 65b45c6a | Full blocks | 240 | 36 | 34,146 | No violation |
+| The same | Full blocks in an upgrade | 300 | 56 | 46,101 | No violation |
 
 ## Lying nodes
 
@@ -48,7 +65,7 @@ The first test of find 1 passed without the fix, because its proxy changed nothi
 
 ## Checks without a find
 
-These were scripts on shared cores. Three ran again after an error of their own: a refused file, an aborted response, and a query that the first release lacks. The scripts are not in the repository.
+These were scripts on shared cores. Three ran again after an error of their own: a refused file, an aborted response, and a query that the first release lacks. The scripts are not in the repository. The fork, the homes and the README's command passed again on ef9dd7be.
 
 | Subject | Check |
 | --- | --- |
@@ -69,7 +86,7 @@ These were scripts on shared cores. Three ran again after an error of their own:
 | 2 | A restored machine forgets a fork | Second hosts no longer fork, so the port confirms one falsely. | 0 with a persistent digest store. 1 with tmpfs, which is the documented limit. |
 | 1 | A restore of 90% | All nodes reboot, and nobody confirms: a [required wait](../docs/guarantees.md#required-waits). | 0: with one confirmation, the next block took 4.0 s of 16. |
 
-After an erasure of 40% of the stake, payments stopped for 10.6 s of 16.
+After an erasure of 40% of the stake, payments stopped for 10.6 s of 16. That script and the restore of 90% ran only on earlier commits. The other 13 exited with 0 again on ef9dd7be, with these ports and a persistent store.
 
 ## Review of changed tests
 
@@ -82,9 +99,9 @@ After an erasure of 40% of the stake, payments stopped for 10.6 s of 16.
 | A repeat in a group may get either refusal. | As strict, with the unit test that now kills both mutants. |
 | Two more snapshot heights | As strict: the list is exact. |
 | The record check accepts 409 `PDNG`. | Only with `earlier_release`, for a message from before the activation |
-| The simulator's wait continues across Byzantine leaders' blocks; a late write into an emptied store may set a rollback marker. | Each exempts only its case. |
+| The simulator's wait continues across Byzantine leaders' blocks; a late write into an emptied store may set a rollback marker; a client without keepers signs again. | Each exempts only its case. |
 | The lab's client may refuse the other branch's proofs. | Only with `expect_fork`. The tester made this change, at another's request. |
-| Six smaller changes of set-up | As strict |
+| Further changes of set-up, renames and mutants | As strict |
 
 ## Not checked
 
