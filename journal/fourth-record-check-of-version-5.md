@@ -18,7 +18,7 @@ The load had old IDs, holds, queues, returns, recalls, withdrawals and five offe
 Both gaps were in the first 45 s, before any node was upgraded, so only code of 5a69bec9 ran. Another network of 640 validators still used the machine, at a load of 609.
 This time a separate process timed an fsync four times a second. Those took 0.3 to 1.2 s during exactly that period, and a block needs several in a row. The earlier checks lacked such a probe, so their gaps stay unexplained.
 
-In the last run the deadline of a penalty never ran, so it timed none. All five offenders were penalized once. The run before it timed them at up to 1.2 s.
+In the last run the deadline of a penalty never ran, so it timed none. Four offenders were penalized within two blocks. The second vote of the fifth fell into a halt, so no node confirmed it, but that key was penalized once too. The run before timed penalties at up to 1.2 s.
 
 ## Further runs, and full blocks
 
