@@ -66,6 +66,11 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | 3a15455e | 1045941 | A transfer's 6.5 slots | The system; open | Again many checks of stray votes and envelopes, and blocks that took up to three slots. Its links were not examined. |
 | 3a15455e | 1045439 | 4 slots | The system; open | A relay delivered a candidate's earlier notice 1 ms after the direct one with its confirmation. The leader counted it as a candidate, and skipped three views in a row. Ignoring the relayed notices of a connected instance makes the seed pass. |
 | 3a15455e | 1053117 | Convergence | Probably the check; open | After a turnover, one of two archive nodes was gone and the other erased. It never got the IDs of three pruned blocks from a validator with a third of the stake. The manual promises that only in version 4. |
+| 3a15455e | 1057517, with resource faults | A correct leader's view | The system; open | A flood of batches made the leader seem to omit some. This is the documented lost view. |
+| b570dc26 | 1061916 | A transfer's 6.5 slots | The system; open | A flood of stray votes and many envelopes, like 1039741. Its links were not examined. |
+| b570dc26 | 1061149 | 4 slots | The system; open | Beside two Byzantine pairs and a flood, messages took over a second. Three validators had a permit that the leader lacked, and refused its next proposal. |
+| b570dc26 | 1068458 | 4 slots | Version 4; open | Beside a flood, its recovery needed a validator that was six blocks behind. |
+| b570dc26 | 1064428 | Catching up | The system; open | The pending registration of a second host's ended incarnation replaced the primary for the second time. The primary then waited its 16 blocks, with that host as its standby. The key had no registered process for 34 s, while the others finalized. |
 
 ## Seeds that ran
 
@@ -84,6 +89,27 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 
 That is 23,575 seeds on changing builds, and not the 100,000 of one build that the goal needs. The runs had only the cores that other work left idle. A further run on dd5dcd45 from 100000 was stopped after
 over 3,700 seeds. `TestRandomForks` passed 800 seeds from 2000, none of which needed the new exemption, and `TestRandomSparseFaults` 200 from 3000.
+
+Later runs took fresh seeds from 1000000 up, in shards of 100, again on idle CPU time only. Failed seeds are in parentheses, and each is in the table of finds.
+None had a fork, a conflicting permit, a false penalty or a payment that applied twice. **No build has reached 100,000 seeds, and the last one is not free of missed deadlines.**
+
+| Commit | `TestRandomFaults` | Open payments | Sparse faults | Resource faults | Forks |
+| --- | --- | --- | --- | --- | --- |
+| c5230ec8 | 9,600 (1) | 300 (1) | 125 | 300 | 300 |
+| 48f4e1fd | 1,800 (1) | 100 | 25 |  |  |
+| f2024a92 | 6,900 (1) | 200 | 100 | 200 | 200 |
+| 76f97824 | 4,200 (1) | 100 | 75 | 200 | 100 |
+| d42fdcdf | 4,200 | 100 | 50 | 100 | 200 |
+| f86947c4 | 5,700 (2) | 200 | 75 | 100 | 100 |
+| f514a5ce, before a rebase | 700 |  | 25 | 100 |  |
+| f514a5ce | 2,300 (1) |  | 25 |  | 100 |
+| bdb38dcc | 1,500 | 100 | 25 | 100 |  |
+| 65b45c6a | 2,200 | 100 | 25 |  | 100 |
+| 3a15455e | 13,800 (3) | 300 | 200 | 400 (1) | 400 |
+| b570dc26 | 9,200 (4) | 300 | 125 | 300 | 300 |
+| ef9dd7be | 17,200 | 500 | 225 | 500 | 500 |
+| **The last three, which have the same simulated code** | 40,200 (7) | 1,100 | 550 | 1,200 (1) | 1,200 |
+| **All** | 79,300 (14) | 2,300 (1) | 1,100 | 2,300 (1) | 2,300 |
 
 Every variant of the design is a mutant in `fencing.toml`. All its mutants failed their tests again at edffff16.
 
