@@ -1,6 +1,6 @@
 # Comparison with CometBFT
 
-[The last search](#the-search-at-87c5e73) has the current ratios. The sections are in the order of the measurements.
+[The last search](#version-5-without-ifma) has the current ratios. The sections are in the order of the measurements.
 
 The target is four times CometBFT's rate at 16 and 64 validators. An earlier comparison, on another machine and with another harness, gave
 36,360/s against 15,829/s (2.3) and 6,000/s against 1,926/s (3.1). This one repeats it with Marrow `3269ce1`. **The target is missed.**
@@ -377,3 +377,27 @@ Marrow's runs with unfinished transfers failed the checker, and their reports we
 The largest cost is the first touch of memory that the host does not back: 17% for heaps that grow to their working size, and 9% for the page cache. It varied from 5 to 25% between runs.
 A long-running node does not pay it, and the peer pays it too. Two changes would reduce it, and neither was built. Evicting blocks from the page cache within seconds would slow reads and sync, and
 a smaller heap would cost collections for as long as the node runs. Besides page allocation, no function has over 6%.
+
+## Version 5 without IFMA
+
+**The goals of 2.5 times the unsigned rate and 5 times the signed one are missed at both sizes, and the unsigned peer is faster.** The harness is now kept, in `benchmarks/cometbft`.
+Its first version lost the last transfers of some runs, because the garbage collector closed a finished node's connection and that node exited. That would have been counted against the peer.
+
+Six networks ran at once on an idle 32-core Zen 3 machine, with four cores each, which changed from run to run. Marrow's load had two more cores, and CometBFT's one. The load had `--hot-ratio 0.2`.
+Rounds with 5a69bec9 and b570dc26 alternated, each with its lab's default IDs and routing. Five runs of 20 s chose the starting rates. **The counted runs lasted two minutes, not ten**, and none was repeated at its rate.
+
+| Validators | System | Highest pass in 20 s | Two minutes, in order. Rate: p99 in s, CPU in µs. Failures are bold. |
+| --- | --- | --- | --- |
+| 16 | Marrow, b570dc26 | 24,590 | **21,630: unfinished, 11.9**; 18,380: 4.4, 11.4; **20,210: unfinished, 12.6** |
+| 16 | Marrow, 5a69bec9 | 26,810 | **23,590: unfinished, 11.2**; 20,050: 3.3, 10.6; 22,050: 2.9, 9.3 |
+| 16 | Unsigned | 29,340 | **25,810: unfinished, 31.7**; 21,930: 2.8, 9.8; **24,120: 7.4, 9.4**; 20,500: 1.6, 9.6; 22,550: 5.9, 9.1; **24,800: 8.6, 9.5** |
+| 16 | Signed | 11,000 | **9,680: unfinished, 43.4**; 8,220: 3.6, 28.3; **9,040: 7.7, 26.5**; 7,680: 2.4, 28.6; 8,440: 5.0, 26.6; **9,280: 9.8, 26.3** |
+| 64 | Marrow, b570dc26 | 3,670 | 3,220: 5.5, 17.5; 3,540: 5.6, 15.6; **3,890: unfinished, 26.7** |
+| 64 | Marrow, 5a69bec9 | 3,830 | 3,370: 4.9, 16.4; 3,700: 3.5, 14.2; 4,070: 3.4, 12.7 |
+| 64 | Unsigned | 3,830 | **3,370: 6.9, 17.8**; 2,860: 3.1, 19.9; 3,140: 5.6, 18.1; 3,450: 2.9, 16.6; 3,790: 5.5, 14.8; **4,160: 6.05, 14.2** |
+| 64 | Signed | 1,100 | **960: 6.6, 62.0**; 810: 3.5, 70.8; 890: 5.1, 64.8; 970: 3.0, 59.3; 1,060: 5.2, 53.3; 1,160: 5.5, 51.3 |
+
+- Version 4 is no more than level with the unsigned peer here either, so most of the fall from a ratio of 2 is the machine, the method or the harness. Marrow's verifier lacks IFMA here. These causes were not separated.
+- Version 5 passed 13 to 17% less than version 4, under a costlier load. Version 4 did not reach its limit at 64 validators, nor did the signed peer.
+- The networks shared one disk and memory bus. All six failed the first run of the search, probably from the first touch of memory. That capped the search of version 4 and of variant 1, so variant 2 was chosen without a fair comparison.
+- Marrow's generator, which also verifies every receipt, may have been a limit on two cores. No run was profiled.
