@@ -85,3 +85,17 @@ The nodes' profile in the stall is flat: 18% is the API, 8% receives batches, 7%
 The simulator halts too with a hundredth of a core, but proves little there: it charges execution by the bytes that arrive, compressed or not.
 
 This stays a known issue. The likely remedy is floors that follow the measured speed of execution.
+
+## The files with 640 validators
+
+One run each on the 32-core Xeon. At c5230ec8 it also built and tested, and at 837373c4 it was idle. No run broke a safety promise.
+
+| File in `scenarios/640/` | Commit | Result; longest gap with a quorum, slots |
+| --- | --- | --- |
+| `power-cut-with-absent-persistent` | c5230ec8 | Passes; 3.32. No validator was `active` early. |
+| `mass-restore` | c5230ec8 | Passes |
+| `failover-pairs`, `second-hosts`, `partitions` | c5230ec8 | **Fail**, with gaps of over 15 slots. They lack the receipts of 68,000 of 68,000, 51,555 of 85,000 and 48,495 of 76,087 transfers. |
+| `fork` | 837373c4 | Passes; 2.76 |
+| `exit-race` | 837373c4 | Passes; 2.23 |
+
+`bad-release`, `power-cut-persistent`, `power-cut-with-absent` and `random-faults` did not run at these commits, and neither did `256/power-cut-persistent`.
