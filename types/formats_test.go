@@ -24,7 +24,10 @@ var updateVectors = flag.Bool("update-vectors", false, "rewrite the test vectors
 
 // buildVectorChain returns the blocks that docs/test-vectors.md describes.
 func buildVectorChain() *testchain.Chain {
-	fixLimits := func(genesis *types.Genesis) { genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 48<<20, 200_000 }
+	// Version 6 has the layouts of version 5, so the published vectors stay as they are.
+	fixLimits := func(genesis *types.Genesis) {
+		genesis.Version, genesis.MaxBlockBytes, genesis.MaxBlockSignatures = 5, 48<<20, 200_000
+	}
 	chain := testchain.New(testnet.New(testnet.Config{Stakes: []uint64{1000_00, 3000_00}, UseRealBLS: true, Edit: fixLimits}))
 	chain.AppendBlock(chain.SignOperation(0, 0, &types.Operation{ID: "deposit-1", Kind: types.OperationDeposit, FromNumber: 2, Amount: 400_00}))
 	invoices := newSampleTransaction(chain.Network)

@@ -18,7 +18,7 @@ import (
 
 // The genesis format and the signature schemes that this release implements.
 const (
-	GenesisVersion    = 5
+	GenesisVersion    = 6
 	TransactionScheme = "ed25519-zip215"
 	VoteScheme        = "bls12-381-pop"
 )

@@ -310,7 +310,11 @@ func buildProtocolRules() []Rules {
 	version5.SharedIncarnationIntervalBlocks = 16
 	version5.OperationKinds = append([]OperationKind{OperationRegisterIncarnation}, version5.OperationKinds...)
 
-	return []Rules{version1, version2, version3, version4, version5}
+	version6 := version5
+	version6.Version = 6
+	version6.ImpliedVersion = 6
+
+	return []Rules{version1, version2, version3, version4, version5, version6}
 }
 
 // MaxProtocolVersion returns the highest version that this build implements.

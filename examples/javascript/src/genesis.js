@@ -114,7 +114,7 @@ const encodeVersion5Genesis = ({ predecessor, validators, ...fields }) => concat
 
 const GENESIS_ENCODERS = new Map([
   [1, createLayoutEncoder(VERSION_1_FIELDS)], [2, encodeVersion2Genesis], [3, encodeVersion2Genesis], [4, encodeVersion2Genesis],
-  [5, encodeVersion5Genesis],
+  [5, encodeVersion5Genesis], [6, encodeVersion5Genesis],
 ]);
 
 function hashGenesis(encodeGenesis, genesis) {
