@@ -216,7 +216,7 @@ func TestLostOwnerKeyIsReplacedUnlessItObjects(t *testing.T) {
 func TestProposalsChangeAParameterAndApproveStake(t *testing.T) {
 	c := startClusterWithStakes(t, time.Hour, "4", "1")
 	c.requireFields(c.runJSON(0, "proposal create set-parameter --name block_reward --value 12.50"+payerKey), jsonObject{"proposal": 1})
-	c.requireSubstrings(strings.Join(strings.Fields(c.runMarrow(0, "protocol").stdout), " "), "protocol version 5", "block_reward 12.50 0.00 20.00")
+	c.requireSubstrings(strings.Join(strings.Fields(c.runMarrow(0, "protocol").stdout), " "), "protocol version 6", "block_reward 12.50 0.00 20.00")
 	c.runMarrow(2, "proposal create set-parameter --name max_block_bytes --value 4096.5"+payerKey)
 
 	const deposit = "validator deposit 1 --amount 10000 --key members/member1.key"

@@ -49,7 +49,7 @@ func TestVersion4NetworkUpgradesToFencingUnderLoad(t *testing.T) {
 	for nodeIndex := range slices.Backward(c.nodes) {
 		if nodeIndex == 0 {
 			c.waitUntil("the outdated node exits", func() bool { return !c.nodes[0].IsRunning() })
-			c.requireSubstrings(c.readFile("logs/node0.log"), "the network uses protocol version 5")
+			c.requireSubstrings(c.readFile("logs/node0.log"), "the network uses protocol version 6")
 		}
 		if nodeIndex >= 3 {
 			config := c.network.Nodes[nodeIndex].Home + "/config.toml"
