@@ -23,7 +23,6 @@ func TestNewExportIsADuplicate(t *testing.T) {
 	const text = "<RmtInf><Ustrd>Flat 1</Ustrd></RmtInf>"
 	complete := testPayment{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}
 	for name, exports := range map[string][2]testPayment{
-		"same content":           {complete, complete},
 		"only the UETR is kept":  {complete, {endToEndID: "other", uetrNumber: 1, amount: "5.00", ageDays: 1}},
 		"new UETR and date":      {complete, {endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 2, ageDays: 40}},
 		"omitted UETR, new date": {complete, {endToEndID: "RENT", transactionID: "tx-1", ageDays: 1}},
@@ -84,22 +83,22 @@ func TestDuplicateOrConflictBlocksNoOtherPayment(t *testing.T) {
 		{endToEndID: "f"},
 		{endToEndID: "f", ageDays: 1},
 	}...)
-	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "6 payments would be refused")
+	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "5 payments would be refused")
 	for range 2 {
-		f.requireStatuses(message, flags, strings.ReplaceAll("* * * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
+		f.requireStatuses(message, flags, strings.ReplaceAll("ACSC * * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
 	}
 	f.requirePaidAmount(3*900_00 + 1)
 }
 
-func TestOnlyTheMessageThatMadeAPaymentIsConfirmed(t *testing.T) {
+func TestResentMessageGetsTheFirstOutcome(t *testing.T) {
 	f, flags := newPayingFixture(t)
 	formatMessage := func(messageID, creationTime string) []byte {
 		header := []byte("<CreDtTm>" + creationTime + "</CreDtTm><NbOfTxs>")
 		return bytes.Replace(formatPain001(messageID, testPayment{endToEndID: "1"}), []byte("<NbOfTxs>"), header, 1)
 	}
 	f.requireStatuses(formatMessage("a", "2026-01-01T00:00:00"), flags, "ACSC")
-	f.requireStatuses(formatMessage("b", "2026-01-01T00:00:00"), flags, duplicate)
-	f.requireStatuses(formatMessage("a", "2026-02-01T00:00:00"), flags, duplicate)
+	f.requireStatuses(formatMessage("b", "2026-01-01T00:00:00"), flags, "ACSC")
+	f.requireStatuses(formatMessage("a", "2026-02-01T00:00:00"), flags, "ACSC")
 	f.requireStatuses(formatMessage("a", "2026-01-01T00:00:00"), flags, "ACSC")
 	f.requirePaidAmount(900_00)
 }
@@ -197,7 +196,7 @@ func TestExportThatSettlesAfterTheLookupsIsNotRepeated(t *testing.T) {
 		expectedCount uint64
 	}{
 		"same message": {formatExport("own", 1), "ACSC ACSC", 2},
-		"same UETR":    {formatExport("other", 1), duplicate + " ACSC", 3},
+		"same UETR":    {formatExport("other", 1), "ACSC ACSC", 3},
 		"other UETR":   {formatExport("other", 2), duplicate + " ACSC", 3},
 	} {
 		// The first lookup is that of the IDs, and the second that of the secondary IDs.

@@ -58,15 +58,16 @@ type paymentProperty struct {
 	format, flags string
 	// exportCount gives each export its own MsgId and new references.
 	exportCount int
-	// confirmingExports has, by payment number, the export that was answered with ACSC.
+	// confirmingExports has, by payment number, the first testPayment that was answered with ACSC.
 	confirmingExports sync.Map
 }
 
 // propertyFile is one export of payments.
 type propertyFile struct {
-	content      []byte
-	payments     []propertyPayment
-	exportNumber int
+	content  []byte
+	payments []propertyPayment
+	// exports has the payments of a message.
+	exports []testPayment
 }
 
 func pickElement[T any](random *rand.Rand, elements ...T) T {
@@ -102,20 +103,19 @@ func (p *paymentProperty) generatePayments(firstNumber, ageDays int, areStable b
 
 func (p *paymentProperty) exportFile(payments []propertyPayment, isChanged bool) propertyFile {
 	p.exportCount++
-	file := propertyFile{payments: slices.Clone(payments), exportNumber: p.exportCount}
+	file := propertyFile{payments: slices.Clone(payments)}
 	p.random.Shuffle(len(payments),
 		func(i, j int) { file.payments[i], file.payments[j] = file.payments[j], file.payments[i] })
 	if p.format == formatTable {
 		file.content = p.exportTable(file.payments, isChanged)
 		return file
 	}
-	var exports []testPayment
 	for _, payment := range file.payments {
-		exports = append(exports, p.exportPayment(payment))
+		file.exports = append(file.exports, p.exportPayment(payment))
 	}
 	formatMessage := map[string]func(string, ...testPayment) []byte{formatPain: formatPain001,
 		formatPacs: formatPacs008}[p.format]
-	file.content = p.encodeText(formatMessage(fmt.Sprint("export-", p.exportCount), exports...))
+	file.content = p.encodeText(formatMessage(fmt.Sprint("export-", p.exportCount), file.exports...))
 	return file
 }
 
@@ -232,10 +232,11 @@ func (p *paymentProperty) payFile(file propertyFile) error {
 				counts[payment.formatAmount()], err)
 		}
 		if isConfirmed && p.format != formatTable {
-			if other, _ := p.confirmingExports.LoadOrStore(payment.number,
-				file.exportNumber); other != file.exportNumber {
-				p.Errorf("the exports %d and %d are both confirmed for payment %d", other, file.exportNumber,
-					payment.number)
+			// Only a resend is confirmed again. It may have other references for its own leg, and another form of its amount.
+			export := file.exports[index]
+			export.instructionID, export.transactionID, export.amount = "", "", ""
+			if other, _ := p.confirmingExports.LoadOrStore(payment.number, export); other != export {
+				p.Errorf("the exports %+v and %+v are both confirmed for payment %d", other, export, payment.number)
 			}
 		}
 	}

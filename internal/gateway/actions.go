@@ -203,6 +203,7 @@ func (g *Gateway) returnPayment(ctx context.Context, a action) (run.Result, erro
 }
 
 // sendMessage sends a recall or a refusal once per payment and reason. It takes the first derived ID that is unused.
+// An attempt that the ledger has rejected before this call has reached nobody, so it counts for nothing.
 func (g *Gateway) sendMessage(ctx context.Context, a action, receipt *types.Receipt) (run.Result, error) {
 	original, err := receipt.ParseTransfer(g.config.Genesis.Decimals)
 	if err = cmp.Or(err, g.requireVersion5(ctx)); err != nil {
@@ -212,15 +213,18 @@ func (g *Gateway) sendMessage(ctx context.Context, a action, receipt *types.Rece
 	if a.kind == actionRefuseRecall {
 		newMessage = types.NewRecallRefusal
 	}
-	for number := 1; number <= maxMessagesPerPayment; number++ {
+	for number, usedCount := 1, 0; usedCount < maxMessagesPerPayment; number++ {
 		item := newMessage(original, a.reason, number)
 		result, err := g.lookUpPayment(paymentName{g.member, item.ID})
-		if err == nil && result.Receipt == nil {
+		if err = cmp.Or(err, ctx.Err()); err == nil && result.Status == types.StatusRejected {
+			continue
+		} else if err == nil && result.Receipt == nil {
 			result, err = g.settleItem(ctx, item)
 		}
 		if err != nil || result.Reason == reasonOutcomeUnknown || (result.Receipt != nil && result.Receipt.Kind == item.Kind && result.Receipt.ReasonCode == a.reason) {
 			return result, err
 		}
+		usedCount++
 	}
 	return run.Result{}, newWrongStatus("the payment has %d messages of the kind %s with other reasons, which is the limit", maxMessagesPerPayment, a.kind.name)
 }

@@ -305,3 +305,11 @@ func findText(message, element string) string {
 	}
 	return ""
 }
+
+// joinInformation returns the texts of the reasons in report, which splits a long one.
+func joinInformation(report string) (text string) {
+	for _, match := range regexp.MustCompile(`<AddtlInf>([^<]*)<`).FindAllStringSubmatch(report, -1) {
+		text += match[1]
+	}
+	return text
+}

@@ -52,7 +52,7 @@ type Config struct {
 	Directory directory.Directory
 	// Currency is the network's, or empty if it has none.
 	Currency string
-	// TimeZone is that of a statement's day and dates. The default is UTC.
+	// TimeZone is that of a statement's day and dates, and of a message's times without an offset. The default is UTC.
 	TimeZone *time.Location
 	// Timeout bounds a request's wait for the ledger.
 	Timeout time.Duration
@@ -122,7 +122,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.runConfig.ConfirmationRemedy = "if the hub creates no message again that 'marrow pay' has paid, start the gateway with --confirm-new-messages"
 	options := &g.fileOptions
 	options.Source, options.IsSourceStated = cmp.Or(config.Source, types.Account{Member: g.member}), config.Source.Member != ""
-	options.Decimals, options.Directory = config.Genesis.Decimals, config.Directory
+	options.Decimals, options.Directory, options.TimeZone = config.Genesis.Decimals, config.Directory, config.TimeZone
 	options.Currency, options.IsCurrencyFixed = config.Currency, config.Genesis.Currency != ""
 
 	g.lifetime, g.endLifetime = context.WithCancel(context.WithoutCancel(ctx))

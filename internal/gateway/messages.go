@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -35,25 +34,21 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 			file.ConfirmNewSince(activation.Time)
 		}
 	}
-	if refusal == nil {
-		refusal = g.applyGatewayRules(file, fileOptions.Now)
+	if refusal != nil && (!isDivisible(file) || len(file.Refusals) == 0) {
+		return g.refuseMessage(ctx, w, file, refusal)
 	}
-	var results []run.Result
-	if refusal == nil {
-		turn := newAnswerTurn(options)
-		defer turn.sendAnswer(w)
-		results, refusal = g.settleFile(ctx, file, turn)
-	}
-	if refusal != nil && g.canVoidMessage(ctx, file) {
-		g.metrics.countProblem(codeRefusedMessage)
-		results, refusal = g.voidMessage(ctx, file, refusal)
-	}
+	g.applyGatewayRules(file, fileOptions.Now)
+	turn := newAnswerTurn(options)
+	defer turn.sendAnswer(w)
+	results, refusal := g.settleFile(ctx, file, turn)
 	if refusal != nil {
 		return g.refuseMessage(ctx, w, file, refusal)
 	}
-	g.explainVoidConflicts(file, results)
 	if options.waitsForFinal {
 		g.waitForFinalResults(ctx, results)
+	}
+	if len(file.Refusals) > 0 {
+		g.metrics.countProblem(codeRefusedMessage)
 	}
 	g.metrics.countOutcomes(results...)
 	reported := make([]iso20022.Result, len(results))
@@ -70,7 +65,7 @@ func (g *Gateway) handleMessage(ctx context.Context, w http.ResponseWriter, cont
 //
 // A late payment is sent too. The ledger then answers with the outcome of a copy that was in time, or else ends the
 // ID as timed_out. A refusal by the gateway's clock could precede the settlement of such a copy.
-func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) error {
+func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) {
 	for index := range file.Transfers {
 		transfer, summary := &file.Transfers[index], &file.Message.Payments[index]
 		// The ID of a payment with only an InstrId changes with its message.
@@ -82,13 +77,13 @@ func (g *Gateway) applyGatewayRules(file *payment.File, now time.Time) error {
 		}
 		acceptedAt, err := summary.ParseAcceptanceTime()
 		if err != nil {
-			return fmt.Errorf("payment %d: %w", index+1, err)
+			file.RefusePayment(index, err)
+			continue
 		}
 		// A hub's clock that is ahead must not reserve the amount for longer.
 		deadline := min(types.NewDeadline(acceptedAt), types.NewDeadline(now)) + types.Deadline(g.config.InstantTimeout.Milliseconds())
 		transfer.Kind, transfer.Deadline = types.ItemHold, max(deadline, voidDeadline+1)
 	}
-	return nil
 }
 
 // convertResult returns result as a status report has it.

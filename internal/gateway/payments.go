@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -163,8 +164,12 @@ func (g *Gateway) writeStatus(ctx context.Context, w http.ResponseWriter, name p
 	return writeJSON(w, selectHTTPStatus(result), status)
 }
 
-// selectHTTPStatus returns 202 if the hub must repeat its request to learn an outcome, and 409 if no repeat gives one.
+// selectHTTPStatus returns 202 if the hub must repeat its request to learn an outcome, and 409 if a repeat alone gives none.
+// It returns 422 if no payment could be sent.
 func selectHTTPStatus(results ...run.Result) int {
+	if !slices.ContainsFunc(results, func(result run.Result) bool { return result.Reason != reasonNotSent }) {
+		return http.StatusUnprocessableEntity
+	}
 	status := http.StatusOK
 	for index := range results {
 		if result := &results[index]; result.Reason == reasonOutcomeUnknown {

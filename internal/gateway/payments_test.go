@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"marlowe.example/marrow/apitypes"
-	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -83,7 +82,6 @@ func TestMessagesAreFoundByEachReference(t *testing.T) {
 	payment := testPayment{references: "<InstrId>instruction</InstrId>" + formatReferences("", 1), amount: "5", to: "member1/0"}
 	hub.postPayment(formatCreditTransfer("m1", payment)).requireCodes(http.StatusOK, "ACSC")
 	hub.postPayment(formatCreditTransfer("m1", payment)).requireCodes(http.StatusOK, "ACSC")
-	hub.postPayment(formatCreditTransfer("m2", payment)).requireCodes(http.StatusOK, "RJCT AM05")
 	for _, reference := range []string{formatUETR(1), "tx-1", "e2e-1", "instruction", "tx-1?to=2999-01-01&from=2020-01-01"} {
 		if status := hub.getPath("/v1/payments/" + reference).requireStatus(types.StatusSettled); status.ID != formatUETR(1) {
 			t.Errorf("%s has the ID %q, expected the UETR", reference, status.ID)
@@ -108,29 +106,6 @@ func TestMessagesAreFoundByEachReference(t *testing.T) {
 	hub.postPayment(initiation).requireCodes(http.StatusOK, "ACSC").requireAnswer(http.StatusOK, "pain.002.001.10")
 	hub.getPath("/v1/payments/"+formatUETR(5)).requireAnswer(http.StatusOK, `"id":"salary"`, `"status":"settled"`)
 	hub.requireBalance("member0/1", "99999983.00", "0.00")
-}
-
-func TestUnroutableMessageIsRejectedOnEveryGateway(t *testing.T) {
-	n := startNetwork(t)
-	hub := n.startGateway(0)
-	informedHub := n.startGateway(0, func(config *Config) {
-		config.Directory = testnet.Must(table.ReadDirectory(strings.NewReader("identifier,account,bank\n4711,member1/0,NOTPROVIDED\n")))
-	})
-	formatUnroutable := func(number int, to string) string {
-		return formatCreditTransfer(fmt.Sprint("m", number), testPayment{references: formatReferences("", number), amount: "5", to: to})
-	}
-	for range 2 {
-		hub.postPayment(formatUnroutable(1, "4711")).requireCodes(http.StatusOK, "RJCT NARR").requireAnswer(http.StatusOK, "4711")
-	}
-	informedHub.postPayment(formatUnroutable(1, "4711")).requireCodes(http.StatusOK, "RJCT NARR")
-	informedHub.postPayment(formatStatusRequest(formatReferences("Orgnl", 1))).requireCodes(http.StatusOK, "RJCT NARR")
-	hub.postPayment(formatUnroutable(2, "member1/9")).requireCodes(http.StatusOK, "RJCT NARR")
-
-	informedHub.postPayment(formatUnroutable(3, "4711")).requireCodes(http.StatusOK, "ACSC")
-	hub.postPayment(formatUnroutable(3, "4711")).requireCodes(http.StatusConflict, "PDNG NARR")
-	hub.postPayment(formatUnroutable(3, "member2/0")).requireCodes(http.StatusConflict, "PDNG NARR").requireAnswer(http.StatusConflict, "id_conflict")
-	hub.requireBalance("member0/1", "99999995.00", "0.00")
-	hub.readEvents("", "", 0)
 }
 
 func TestBadInputIsRefusedAndNeverLogged(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 // codeWrongStatus refuses an action that the payment's status rules out.
 const codeWrongStatus client.Code = "wrong_status"
 
-// codeRefusedMessage counts the messages that get one status as a whole.
+// codeRefusedMessage counts the messages with a payment that the gateway cannot send.
 const codeRefusedMessage client.Code = "refused_message"
 
 var errShuttingDown = client.NewProblem(client.CodeNotReady, "the gateway is shutting down")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/iso20022"
@@ -13,69 +14,76 @@ import (
 )
 
 const (
-	// voidDeadline marks a void payment: a hold that only uses up an ID, because its deadline has passed.
+	// voidDeadline marks a void payment: a hold with which a gateway of commit 6412435f has used up a refused payment's ID.
 	voidDeadline types.Deadline = 1
 	// reasonRefused is the reason of a void payment.
 	reasonRefused = "refused"
+	// reasonNotSent is that of a payment that this gateway cannot send now. Its ID stays unused, and its status is
+	// pending, because a gateway with another directory or clock may be sending it.
+	reasonNotSent = "not_sent"
 )
 
-// canVoidMessage reports whether file is an interbank message with valid IDs, which another gateway may be able to pay.
-func (g *Gateway) canVoidMessage(ctx context.Context, file *payment.File) bool {
-	return file.Message.Kind == iso20022.KindCreditTransfer && !file.IsUnpayable && g.requireVersion5(ctx) == nil
-}
-
-// voidMessage rejects the payments of file on the ledger. A bank needs a final answer, and the gateway's own
-// refusal is none: one with another directory may be sending the same message.
-func (g *Gateway) voidMessage(ctx context.Context, file *payment.File, cause error) ([]run.Result, error) {
-	file.Details = nil
-	for index := range file.Transfers {
-		transfer, own := &file.Transfers[index], types.Account{Member: g.member}
-		transfer.From, transfer.To, transfer.Details, transfer.SecondaryIDs = own, own, "", types.SecondaryIDs{}
-		transfer.Kind, transfer.Terms = types.ItemHold, types.Terms{Deadline: voidDeadline}
-	}
-	results, err := g.settleFile(ctx, file, nil)
-	for index := range results {
-		if isVoid(results[index].Receipt) {
-			results[index] = newVoidResult(results[index].Receipt, cause)
-		}
-	}
-	return results, err
+// isDivisible reports whether the payments of file are sent without those in its Refusals. In an interbank message,
+// each is another customer's.
+func isDivisible(file *payment.File) bool {
+	return file.Message != nil && file.Message.Kind == iso20022.KindCreditTransfer && !file.IsUnpayable
 }
 
 func isVoid(receipt *types.Receipt) bool {
 	return receipt != nil && receipt.Kind == types.ItemHold && receipt.Deadline == voidDeadline && receipt.From == receipt.To
 }
 
-func newVoidResult(receipt *types.Receipt, cause error) run.Result {
-	return run.Result{Status: types.StatusRejected, Reason: reasonRefused, Cause: cause, Height: receipt.Height, Receipt: receipt}
-}
-
-// explainVoidConflicts gives a message that a gateway has voided its first outcome, also once it could be paid.
-func (g *Gateway) explainVoidConflicts(file *payment.File, results []run.Result) {
+// recognizeResentPayments gives the first outcome to each payment of a message that conflicts only in its header or
+// its route. The first gateway may have had another directory.
+func (g *Gateway) recognizeResentPayments(r *run.Run) {
 	var indexes []int
-	for index := range results {
-		if isOpenConflict(&results[index]) {
-			indexes = append(indexes, index)
+	var names []paymentName
+	for index := range r.Results {
+		if result := &r.Results[index]; r.Message != nil && result.Reason == run.ReasonConflict && !result.IsDuplicate {
+			indexes, names = append(indexes, index), append(names, paymentName{g.member, r.Transfers[index].ID})
 		}
-	}
-	names := make([]paymentName, len(indexes))
-	for position, index := range indexes {
-		names[position] = paymentName{g.member, file.Transfers[index].ID}
 	}
 	if len(names) == 0 {
 		return
 	}
-	found, _ := g.lookUpBatch(names) // After an error, the conflicts remain.
+	found, err := g.lookUpBatch(names)
+	isRecognized := map[string]bool{}
 	for position, index := range indexes {
-		if receipt := found[position].Receipt; isVoid(receipt) {
-			results[index] = newVoidResult(receipt, fmt.Errorf("a gateway has rejected it at height %d: send it with new references", receipt.Height))
+		switch first := found[position]; {
+		case first.Receipt == nil:
+			r.Results[index] = newUnknownResult(err)
+		case !r.IsResentPayment(index, first.Receipt):
+		case isRecognized[first.Receipt.ID]:
+			r.Results[index].IsDuplicate = true // The message has the payment twice.
+		case isVoid(first.Receipt):
+			first.Status, first.Reason = types.StatusRejected, reasonRefused
+			first.Cause = fmt.Errorf("a gateway has rejected it at height %d: send it with new references", first.Height)
+			fallthrough
+		default:
+			r.Results[index], isRecognized[first.Receipt.ID] = first, true
 		}
 	}
 }
 
-// isOpenConflict reports whether the ID has other content, which this very message may have sent.
-func isOpenConflict(result *run.Result) bool {
-	return result.Reason == run.ReasonConflict && !result.IsDuplicate
+// withholdRefusedPayments removes the payments in r.Refusals from r.RemainingIndexes.
+func withholdRefusedPayments(r *run.Run) {
+	r.RemainingIndexes = slices.DeleteFunc(r.RemainingIndexes, func(index int) bool {
+		cause := r.Refusals[index]
+		if cause != nil {
+			r.Results[index] = run.Result{Status: run.StatusRefused, Reason: reasonNotSent, Cause: cause}
+		}
+		return cause != nil
+	})
+}
+
+// refuseUnpreparedPayments withholds each remaining payment whose account or reader current lacks.
+func refuseUnpreparedPayments(r *run.Run, current *registry) {
+	for _, index := range r.RemainingIndexes {
+		if err := current.prepareTransfers(r.File, []int{index}); err != nil {
+			r.RefusePayment(index, err)
+		}
+	}
+	withholdRefusedPayments(r)
 }
 
 // refuseMessage answers a message of which this request has sent nothing.

@@ -3,7 +3,10 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"reflect"
 	"slices"
@@ -161,6 +164,23 @@ func decodeJSON(content []byte, destination any) error {
 	}
 	if err := strictjson.Decode(content, destination); err != nil {
 		return newInvalidRequest("decode the request body: %.300v", err)
+	}
+	return markInvalid(checkFieldsPresent(content))
+}
+
+// checkFieldsPresent refuses a field that is null or an empty string, as from a template with a missing value. It would
+// select a default, such as the return of a whole payment. An empty memo and empty details can mean only their absence.
+func checkFieldsPresent(content []byte) error {
+	var fields map[string]jsontext.Value
+	if err := json.Unmarshal(content, &fields); err != nil {
+		return err
+	} else if fields == nil {
+		return errors.New("the request body is null, expected an object")
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if text := string(fields[name]); (text == `""` || text == "null") && name != "memo" && name != "details" {
+			return fmt.Errorf("field %s is %s: supply a value, or omit the field", name, text)
+		}
 	}
 	return nil
 }

@@ -82,26 +82,19 @@ func (t *answerTurn) sendAnswer(w http.ResponseWriter) {
 // An error is a refusal, after which this call has sent nothing.
 func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answerTurn) (results []run.Result, refusal error) {
 	var err error
-	current, startedAt := g.registry.Load(), time.Now()
-	if len(file.Transfers) == 1 && (file.Details == nil || g.isRecent(current)) && current.prepareTransfers(file, []int{0}) == nil {
-		results = make([]run.Result, 1)
+	current, startedAt, r := g.registry.Load(), time.Now(), run.Run{Config: g.runConfig, File: file}
+	if len(file.Transfers) == 1 && len(file.Refusals) == 0 && (file.Details == nil || g.isRecent(current)) && current.prepareTransfers(file, []int{0}) == nil {
+		r.Results = make([]run.Result, 1)
 		if turn == nil {
-			results[0], err = g.payments.submitInput(file)
+			r.Results[0], err = g.payments.submitInput(file)
 		} else {
-			results[0], turn.end, err = g.payments.submitWithTurn(file)
+			r.Results[0], turn.end, err = g.payments.submitWithTurn(file)
 		}
-	} else {
-		// A repeat gets its outcome even if the payment could not be sent now.
-		r := run.Run{Config: g.runConfig, File: file}
-		if err = r.CheckPayments(ctx); err == nil && len(r.RemainingIndexes) > 0 {
-			if refusal, err = g.prepareRemaining(ctx, &r, startedAt); refusal != nil {
-				return nil, refusal
-			} else if err == nil {
-				err = r.SendLatest(ctx, g.signer)
-			}
-		}
-		results = r.Results
+		g.recognizeResentPayments(&r)
+	} else if refusal, err = g.checkAndSend(ctx, &r, startedAt); refusal != nil {
+		return nil, refusal
 	}
+	results = r.Results
 	for index := range results {
 		result := &results[index]
 		if file.Message == nil || result.Status != types.StatusSettled {
@@ -113,6 +106,23 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 		}
 	}
 	return results, nil
+}
+
+// checkAndSend looks the payments up first, so a repeat gets its outcome even if it could not be sent now.
+func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time.Time) (refusal, err error) {
+	err = r.CheckPayments(ctx)
+	g.recognizeResentPayments(r)
+	if withholdRefusedPayments(r); err != nil || len(r.RemainingIndexes) == 0 {
+		return nil, err
+	}
+	if refusal, err = g.prepareRemaining(ctx, r, requestTime); refusal != nil && isDivisible(r.File) {
+		refuseUnpreparedPayments(r, g.registry.Load())
+	} else if refusal != nil || err != nil {
+		return refusal, err
+	}
+	err = r.SendLatest(ctx, g.signer)
+	g.recognizeResentPayments(r)
+	return nil, err
 }
 
 // prepareRemaining refuses a transfer only by a registry that is later than the request.

@@ -4,6 +4,7 @@ package payment
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -26,6 +27,8 @@ type Options struct {
 	IsCurrencyFixed bool
 	// Now is the time that a payment's requested date must not exceed.
 	Now time.Time
+	// TimeZone is that of a message's dates and times without an offset. The default is the machine's.
+	TimeZone *time.Location
 }
 
 // File is a payment file.
@@ -35,6 +38,11 @@ type File struct {
 	Message *iso20022.Message
 	// IsUnpayable is set if Message is refused at any time, and with any options, key and ledger state.
 	IsUnpayable bool
+	// Refusals has, by index, the cause for each payment of Message that must not be sent.
+	Refusals map[int]error
+	// UndatedCreationTimes has, by index, the CreDtTm of each payment without a requested date, a UETR and a TxId.
+	// Nothing else tells a resend of it from its next recurrence.
+	UndatedCreationTimes map[int]time.Time
 	// Details has the plaintext of the details of each transfer of Message.
 	Details [][]byte
 	// legacyPayments has one element per transfer of Message, or of a signed transaction.
@@ -58,6 +66,14 @@ func NewSignedFile(transfers []types.Transfer, legacyPayments LegacyPayments) *F
 
 // IsTable reports whether the transfers are unsigned rows of CSV or of a workbook.
 func (f *File) IsTable() bool { return f.Message == nil && !f.isSigned }
+
+// RefusePayment adds cause to f.Refusals, unless the payment at index has one.
+func (f *File) RefusePayment(index int, cause error) {
+	if f.Refusals == nil {
+		f.Refusals = map[int]error{}
+	}
+	f.Refusals[index] = cmp.Or(f.Refusals[index], cause)
+}
 
 // ListIndexes returns the index of each transfer.
 func (f *File) ListIndexes() []int {
@@ -83,14 +99,14 @@ func (f *File) GetLegacyPayment(index int) *legacy.Payment {
 // transfers of earlier releases.
 func (f *File) ConfirmNewSince(activationTime time.Time) {
 	for index, payment := range f.legacyPayments {
-		if payment != nil && !payment.CreationTime.Before(activationTime) {
-			f.legacyPayments[index] = nil
+		if payment != nil {
+			f.legacyPayments[index] = payment.ConfirmNewSince(activationTime)
 		}
 	}
 }
 
 // Read selects the format by the content of source. Its error lists the invalid rows and their causes. With an error,
-// the file is nil unless it is a well-formed ISO 20022 message; then only its Message and its IDs are valid.
+// the file is nil unless it is a well-formed ISO 20022 message; then a transfer in its Refusals may lack accounts.
 func Read(source io.Reader, options Options) (*File, error) {
 	input := bufio.NewReaderSize(source, readBufferBytes)
 	if _, err := input.Peek(1); errors.Is(err, io.EOF) {

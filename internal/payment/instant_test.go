@@ -79,3 +79,25 @@ func TestOnlyAMessageCreatedSinceTheUpgradeIsConfirmedAsNew(t *testing.T) {
 		t.Error("a message from after the upgrade is still checked")
 	}
 }
+
+func TestTimesWithoutAnOffsetAreInTheConfiguredZone(t *testing.T) {
+	data, options := loadInstantPayment()
+	data = regexp.MustCompile("<CreDtTm>.*?<").ReplaceAll(bytes.Replace(data, []byte(">INST<"), []byte(">CORE<"), 1), []byte("<CreDtTm>2027-01-08T00:20:00<"))
+	options.Now, options.TimeZone = time.Date(2027, 1, 7, 23, 30, 0, 0, time.UTC), time.UTC
+	_, err := ParseMessage(data, options)
+	requireError(t, err, "is in the future")
+
+	options.TimeZone = time.FixedZone("", 60*60)
+	for _, test := range []struct {
+		activationAge                time.Duration
+		isLookedUp, isRefusedForDate bool
+	}{{0, true, true}, {time.Hour, true, false}, {15 * time.Hour, false, false}} {
+		file, activationTime := testnet.Must(ParseMessage(data, options)), options.Now.Add(-test.activationAge)
+		file.ConfirmNewSince(activationTime)
+		payment := file.GetLegacyPayment(0)
+		isRefused := payment != nil && payment.CheckAge(&file.Transfers[0], activationTime, nil) != nil
+		if (payment != nil) != test.isLookedUp || isRefused != test.isRefusedForDate {
+			t.Errorf("the check is %+v and isRefused is %v, expected %+v", payment, isRefused, test)
+		}
+	}
+}

@@ -37,10 +37,12 @@ func readMessage[Input any](read func(Input, func(*iso20022.Payment)) (*iso20022
 	converter := &messageConverter{Options: options, file: f}
 	message, err := read(input, func(payment *iso20022.Payment) {
 		transfer, err := converter.convertPayment(payment)
+		f.recordIfUndated(payment)
 		f.Transfers, f.RowNumbers = append(f.Transfers, transfer), append(f.RowNumbers, len(f.Transfers)+1)
 		f.Details = append(f.Details, payment.Details)
 		f.legacyPayments = append(f.legacyPayments, legacy.NewPayment(payment))
 		if err != nil {
+			f.RefusePayment(len(f.Transfers)-1, err)
 			problems.Add(len(f.Transfers), fmt.Errorf("line %d, id %.64q: %w", payment.LineNumber, transfer.ID, err))
 		}
 	})
@@ -54,6 +56,16 @@ func readMessage[Input any](read func(Input, func(*iso20022.Payment)) (*iso20022
 	return f, options.CheckTotal(f.Transfers)
 }
 
+// recordIfUndated takes the payment that follows f.Transfers.
+func (f *File) recordIfUndated(payment *iso20022.Payment) {
+	if references := payment.RemovePlaceholders(); len(payment.Dates) > 0 || references.UETR != "" || references.TransactionID != "" {
+		return
+	} else if f.UndatedCreationTimes == nil {
+		f.UndatedCreationTimes = map[int]time.Time{}
+	}
+	f.UndatedCreationTimes[len(f.Transfers)] = payment.CreationTime
+}
+
 // isAcceptedInstantPayment reports whether payment is due at once, whatever its IntrBkSttlmDt. That is a business day,
 // which can be tomorrow or, on a weekend, Monday.
 func (c *messageConverter) isAcceptedInstantPayment(payment *iso20022.Payment) bool {
@@ -65,6 +77,7 @@ func (c *messageConverter) isAcceptedInstantPayment(payment *iso20022.Payment) b
 
 func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Transfer, error) {
 	var currencyErr, dateErr error
+	syntaxErr := cmp.Or(payment.Err, payment.ParseDates(cmp.Or(c.TimeZone, time.Local)))
 	for _, code := range payment.Currencies {
 		currencyErr, c.firstCurrency = cmp.Or(currencyErr, c.CheckCurrency(code)), cmp.Or(c.firstCurrency, code)
 		if (currencyErr != nil && c.IsCurrencyFixed) || !strings.EqualFold(code, c.firstCurrency) {
@@ -73,7 +86,7 @@ func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Tran
 	}
 	if payment.NotBefore.After(c.Now) && !c.isAcceptedInstantPayment(payment) {
 		dateErr = fmt.Errorf("the requested date %s is in the future, and a transfer settles at once: "+
-			"run the file then", payment.NotBefore.Format(time.RFC3339))
+			"send it then", payment.NotBefore.Format(time.RFC3339))
 	}
 	var statedSource types.Account
 	if c.IsSourceStated {
@@ -86,9 +99,9 @@ func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Tran
 	i, idErr := identity.DeriveIdentity(payment, amount)
 	transfer := types.Transfer{ID: i.ID, SecondaryIDs: i.SecondaryIDs, From: from, To: to, Amount: amount, Memo: i.Memo}
 	decodingErr := table.CheckDecoded(i.ID, payment.Remittance)
-	if cmp.Or(payment.Err, idErr, amountErr, decodingErr) != nil || amount == 0 {
+	if cmp.Or(syntaxErr, idErr, amountErr, decodingErr) != nil || amount == 0 {
 		c.file.IsUnpayable = true
 	}
-	return transfer, cmp.Or(decodingErr, payment.Err, currencyErr, idErr, amountErr, dateErr, toErr, fromErr,
+	return transfer, cmp.Or(decodingErr, syntaxErr, currencyErr, idErr, amountErr, dateErr, toErr, fromErr,
 		c.CheckTransfer(&transfer))
 }

@@ -104,7 +104,7 @@ func TestMessageErrorsNameTheCause(t *testing.T) {
 		{"</Amt>", "<EqvtAmt/></Amt>", "Amt/EqvtAmt is not supported"},
 		{">b<", ">NOTPROVIDED<", "only a unique id"},
 		{">b<", ">" + strings.Repeat("b", 36) + "<", "more than 35 characters"},
-		{"CEDRDEFFXXX", "CEDRDEFF123", `the creditor "123456/2010" at the bank ["CEDRDEFF123"] is not in the directory`},
+		{"CEDRDEFFXXX", "CEDRDEMM123", `the creditor "123456/2010" at the bank ["CEDRDEMM123"] is not in the directory`},
 		{"DE07512108001245126162", "DE00", "the debtor"},
 		{"DE07512108001245126162", "DE36210501700024690959", `signs for member "acme"`},
 		{"</Amt>", "</Amt><InstrForDbtrAgt>hold</InstrForDbtrAgt>", "InstrForDbtrAgt is not supported"},

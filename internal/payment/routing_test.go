@@ -22,12 +22,19 @@ func formatCreditor(bank, accountNumber string) string {
 func TestIdentifiersResolveWithinTheirTypeAndScope(t *testing.T) {
 	options := testOptions
 	options.Directory = parseDirectory("ACMEDEFF,acme\nBIRCDEFF,birch\n123,birch/4,BIRCDEFF\nCEDRDEFF,cedar\n" +
-		"USABA:777,delta\n*,elder/2,ELDRDEFF\n555,fir\nPRXY:ann,elder/7,ELDRDEFF\n")
+		"USABA:777,delta\n*,elder/2,ELDRDEFF\n555,fir\nPRXY:ann,elder/7,ELDRDEFF\nBIRCDEFF900,delta/9\n8,elder/8,ELDRDEFF500\n")
 	atCedar, viaBirch := formatCreditor("CEDRDEFF", "123"), formatAgent("InstdAgt", "BIRCDEFF")
 	for _, test := range []struct{ header, payment, expected string }{
 		{"", formatCreditor("BIRCDEFFXXX", "123"), "pays birch/4"},
 		{"", viaBirch + formatCreditor("BIRCDEFF", "123"), "pays birch/4"},
 		{"", atCedar, "pays cedar/0"},
+		{"", formatCreditor("CEDRDEFF500", "123"), "pays cedar/0"},
+		{"", formatCreditor("ELDRDEFF500", "123"), "pays elder/2"},
+		{"", viaBirch + formatCreditor("BIRCDEFF500", "123"), "pays birch/4"},
+		{"", formatAgent("InstdAgt", "BIRCDEFF500") + atCedar, "pays birch/0"},
+		{"", formatCreditor("BIRCDEFF900", "123"), "pays delta/9"},
+		{"", formatCreditor("ELDRDEFF500", "8"), "pays elder/8"},
+		{"", formatCreditor("OTHRDEFF500", "123"), "is not in the directory"},
 		{"", formatCreditor("ELDRDEFF", "123"), "pays elder/2"},
 		{"", formatCreditor("USABA:777", "123"), "pays delta/0"},
 		{"", formatCreditor("DEBLZ:777", "123"), "is not in the directory"},

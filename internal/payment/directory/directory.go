@@ -2,6 +2,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -15,6 +16,9 @@ import (
 // anyAccount is the identifier of a row that covers all accounts at its bank.
 const anyAccount = "*"
 
+// A BIC identifies an institution, and may end with the code of a branch.
+const institutionBICBytes, branchBICBytes = 8, 11
+
 var (
 	bicPattern  = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
 	ibanPattern = regexp.MustCompile(`^[A-Z]{2}\d{2}[A-Z0-9]+$`)
@@ -25,6 +29,8 @@ type Directory struct {
 	accounts map[directoryKey]types.Account
 	// hasAccountRows has the members with a row that does not identify a bank.
 	hasAccountRows map[string]bool
+	// hasBankRows has the banks with a row for themselves, or for all their accounts.
+	hasBankRows map[string]bool
 }
 
 // directoryKey is normalized. bank is the scope of an account number, and empty for an IBAN or a bank's identifier.
@@ -51,7 +57,10 @@ func (d *Directory) AddRow(identifier, bank, accountText string) error {
 		return fmt.Errorf("identifier %.64q maps to both %v and %v", key.identifier, previous, account)
 	}
 	if d.IsEmpty() {
-		*d = Directory{map[directoryKey]types.Account{}, map[string]bool{}}
+		*d = Directory{map[directoryKey]types.Account{}, map[string]bool{}, map[string]bool{}}
+	}
+	if key.identifier == anyAccount || (key.bank == "" && isBankIdentifier(key.identifier)) {
+		d.hasBankRows[cmp.Or(key.bank, key.identifier)] = true
 	}
 	if d.accounts[key] = account; key.bank != "" || !isBankIdentifier(key.identifier) {
 		d.hasAccountRows[account.Member] = true
@@ -66,7 +75,6 @@ func isBankIdentifier(text string) bool {
 // newDirectoryKey removes spaces, case, and the branch code XXX of a BIC's head office.
 func newDirectoryKey(bank, identifier string) directoryKey {
 	normalizeText := func(text string, mayBeBIC bool) string {
-		const branchBICBytes = 11
 		if strings.ContainsFunc(text, unicode.IsSpace) {
 			text = strings.Join(strings.Fields(text), "")
 		}
@@ -78,10 +86,19 @@ func newDirectoryKey(bank, identifier string) directoryKey {
 	return directoryKey{normalizeText(bank, true), normalizeText(identifier, bank == "")}
 }
 
+// selectListedBank returns the identifier under which d lists bank. That of an unlisted branch is its institution's.
+func (d Directory) selectListedBank(bank string) string {
+	bank = newDirectoryKey(bank, "").bank
+	if len(bank) == branchBICBytes && !d.hasBankRows[bank] && bicPattern.MatchString(bank) {
+		return bank[:institutionBICBytes]
+	}
+	return bank
+}
+
 // FindAccount looks identifier up in the rows without a bank.
 func (d Directory) FindAccount(identifier string) (account types.Account, isListed bool) {
 	if len(d.accounts) > 0 {
-		account, isListed = d.accounts[newDirectoryKey("", identifier)]
+		account, isListed = d.accounts[newDirectoryKey("", d.selectListedBank(identifier))]
 	}
 	return account, isListed
 }

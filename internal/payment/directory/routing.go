@@ -27,6 +27,9 @@ func (r route) isListed() bool { return r.Member != "" }
 func (d Directory) findRoute(banks []string, identifier string) (found route, err error) {
 	for _, bank := range banks {
 		key := newDirectoryKey(bank, identifier)
+		if _, hasRow := d.accounts[key]; !hasRow {
+			key.bank = d.selectListedBank(bank)
+		}
 		if identifier == "" {
 			key = directoryKey{identifier: key.bank}
 		}
@@ -55,8 +58,8 @@ func (d Directory) resolveParty(party *iso20022.Party, isInterbank bool) (route,
 		return own, ownErr
 	}
 	isOwnBank := slices.ContainsFunc(party.Agent, func(agent string) bool {
-		key := newDirectoryKey(agent, "")
-		return slices.ContainsFunc(party.Bank, func(bank string) bool { return newDirectoryKey(bank, "") == key })
+		listed := d.selectListedBank(agent)
+		return slices.ContainsFunc(party.Bank, func(bank string) bool { return d.selectListedBank(bank) == listed })
 	})
 	switch agent, err := d.findBank(party.Agent); {
 	case err != nil:

@@ -65,10 +65,10 @@ type Payment struct {
 	// ExtraDigest covers what identifies the payment besides its References, Parties, Dates and Remittance.
 	// It is empty if nothing else does.
 	ExtraDigest string
-	// CreationTime is that of the message, or zero.
-	CreationTime time.Time
-	// NotBefore is the requested date. A date without a zone is in the local one.
-	NotBefore time.Time
+	// CreationTime is that of the message, and NotBefore the requested date. Each is zero if it is absent.
+	// ParseDates sets them, and HasCreationOffset if CreationText states its offset from UTC.
+	CreationTime, NotBefore time.Time
+	HasCreationOffset       bool
 	// Err is set if the payment is invalid or asks for something that a transfer cannot do.
 	Err error
 }
@@ -99,12 +99,11 @@ func newPayment(d messageType, parent, own fields) *Payment {
 	p.Creditor, creditorErr = own.parseParty(&creditorPaths)
 	p.Parties, p.Dates = own.listParties(&p.Debtor, &p.Creditor), own.listValues(datePaths...)
 	p.MessageID, p.CreationText = own["MsgId"], own["CreDtTm"]
-	p.CreationTime, _ = parseDate(p.CreationText) // An invalid time is as uninformative as none.
 	p.Remittance = own.formatRemittance()
 	p.ExtraDigest = own.computeExtraDigest(p)
 	p.Details = own.encodeDetails()
 	p.Err = cmp.Or(own.checkSupported(), inheritanceErr, own.checkPresent(amountPath, amountPath+"/@Ccy"),
-		p.checkSyntax(own), p.parseDates(own), debtorErr, creditorErr, p.Creditor.checkIdentified())
+		p.checkSyntax(own), debtorErr, creditorErr, p.Creditor.checkIdentified())
 	return p
 }
 
@@ -178,9 +177,11 @@ func (p *Payment) checkSyntax(own fields) error {
 	return nil
 }
 
-func (p *Payment) parseDates(own fields) error {
-	for _, text := range own.listValues(datePaths...) {
-		date, err := parseDate(text)
+// ParseDates reads CreationText and Dates. A text without an offset is in zone.
+func (p *Payment) ParseDates(zone *time.Location) error {
+	p.CreationTime, p.HasCreationOffset, _ = parseDate(p.CreationText, zone) // An invalid time is as uninformative as none.
+	for _, text := range p.Dates {
+		date, _, err := parseDate(text, zone)
 		if err != nil {
 			return err
 		}
@@ -191,15 +192,15 @@ func (p *Payment) parseDates(own fields) error {
 	return nil
 }
 
-func parseDate(text string) (time.Time, error) {
+func parseDate(text string, zone *time.Location) (_ time.Time, hasOffset bool, _ error) {
 	layouts := [...]string{time.DateOnly, "2006-01-02Z07:00"}
 	if strings.Contains(text, "T") {
 		layouts = [...]string{time.RFC3339, "2006-01-02T15:04:05"}
 	}
 	for _, layout := range layouts {
-		if date, err := time.ParseInLocation(layout, text, time.Local); err == nil {
-			return date, nil
+		if date, err := time.ParseInLocation(layout, text, zone); err == nil {
+			return date, strings.HasSuffix(layout, "Z07:00"), nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("the requested date (ReqdExctnDt or IntrBkSttlmDt) %.40q is not a date such as 2027-01-31", text)
+	return time.Time{}, false, fmt.Errorf("the requested date (ReqdExctnDt or IntrBkSttlmDt) %.40q is not a date such as 2027-01-31", text)
 }

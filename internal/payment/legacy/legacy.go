@@ -40,11 +40,34 @@ type Payment struct {
 	// CreationTime and RequestedTime are zero if the message omits them.
 	CreationTime  time.Time `json:"creation_time,omitzero"`
 	RequestedTime time.Time `json:"requested_time,omitzero"`
+
+	hasCreationOffset bool
+	// isConfirmedNew limits the check to the IDs of ListIDs.
+	isConfirmedNew bool
 }
 
 // NewPayment returns the Payment of a message's payment.
 func NewPayment(payment *iso20022.Payment) *Payment {
-	return &Payment{payment.RemovePlaceholders(), payment.CreationTime, payment.NotBefore}
+	return &Payment{
+		References: payment.RemovePlaceholders(), CreationTime: payment.CreationTime, RequestedTime: payment.NotBefore,
+		hasCreationOffset: payment.HasCreationOffset,
+	}
+}
+
+// ConfirmNewSince returns what remains to be checked, or nil, if no earlier release has paid a message that was created
+// at or after activationTime. A time without an offset proves that only if it follows activationTime in every zone.
+func (p *Payment) ConfirmNewSince(activationTime time.Time) *Payment {
+	const maxZoneOffset = 14 * time.Hour
+	_, offsetSeconds := p.CreationTime.Zone()
+	earliestTime := p.CreationTime.Add(time.Duration(offsetSeconds)*time.Second - maxZoneOffset)
+	if p.CreationTime.Before(activationTime) {
+		return p
+	} else if p.hasCreationOffset || !earliestTime.Before(activationTime) {
+		return nil
+	}
+	confirmed := *p
+	confirmed.isConfirmedNew = true
+	return &confirmed
 }
 
 // NewRow returns the Payment of a table's row with the stable id, or nil if no other ID can have become that.
@@ -131,8 +154,8 @@ func (p *Payment) getDayStart() time.Time {
 // mayHaveOtherID reports whether an earlier release may have paid another export of p under that export's UETR.
 // Each export that keeps its EndToEndId has that ID, unless another payment had used it.
 func (p *Payment) mayHaveOtherID(uses []Use) bool {
-	return p.References.EndToEndID == "" ||
-		slices.ContainsFunc(uses, func(use Use) bool { return use.ID == p.References.EndToEndID })
+	return !p.isConfirmedNew && (p.References.EndToEndID == "" ||
+		slices.ContainsFunc(uses, func(use Use) bool { return use.ID == p.References.EndToEndID }))
 }
 
 // CheckAge fails if an earlier release may have paid another export of transfer before activationTime, under an ID

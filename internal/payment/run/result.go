@@ -2,6 +2,7 @@ package run
 
 import (
 	"fmt"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/identity"
@@ -15,7 +16,7 @@ const StatusRefused types.Status = "refused"
 const (
 	// ReasonConflict marks an ID that is used for other content.
 	ReasonConflict = string(client.CodeIDConflict)
-	// ReasonDuplicate marks a payment that another message has made, or of which a secondary ID is used.
+	// ReasonDuplicate marks a payment of which a secondary ID is used, or whose ID its own message repeats.
 	ReasonDuplicate = string(client.CodeDuplicatePayment)
 	// ReasonPruned marks an ID or a secondary ID that is used, and whose receipt no node has.
 	ReasonPruned     = string(client.CodePruned)
@@ -39,8 +40,7 @@ type Result struct {
 	Height uint64
 	// Cause explains Reason, unless that suffices.
 	Cause error
-	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment or
-	// message.
+	// IsDuplicate says that a receipt, or the message itself, shows one of the IDs to belong to another payment.
 	IsDuplicate bool
 	// Receipt is set for an open payment, and by a lookup with Config.KeepsReceipts.
 	Receipt *types.Receipt
@@ -127,18 +127,29 @@ func (r *Run) compareReceipt(index int, receipt *types.Receipt) Result {
 	hasSameID := err == nil && receipt.ID == transfer.ID && HasSameKind(&paid, transfer)
 	hasSameAmount := hasSameID && paid.Amount == transfer.Amount
 	hasSameAccounts := paid.From == transfer.From && paid.To == transfer.To
-	if hasSameAmount && hasSameAccounts && paid.Memo == transfer.Memo {
+	if hasSameAmount && hasSameAccounts && (paid.Memo == transfer.Memo || r.IsResentPayment(index, receipt)) {
 		return r.newReceiptResult(receipt)
 	}
 	tag, messageHash := identity.ParseMemo(transfer.Memo)
 	paidTag, paidMessageHash := identity.ParseMemo(paid.Memo)
-	if hasSameAmount && paidTag == tag && paidMessageHash != messageHash {
-		return newDuplicate(fmt.Errorf("another message has sent the payment %s", describeReceipt(receipt)))
-	}
 	result := newRefusal(ReasonConflict, NewConflictProblem(receipt))
-	// This very message may have paid it: with another directory, or before an editor has changed its text.
-	result.IsDuplicate = !hasSameAmount || paidMessageHash != messageHash
+	// This very payment may be paid: with another directory, or before an editor has changed its message's text.
+	result.IsDuplicate = !hasSameAmount || (paidTag != tag && paidMessageHash != messageHash)
 	return result
+}
+
+// IsResentPayment reports whether receipt is for the payment of Message at index, under any MsgId and CreDtTm.
+// The tag covers the parties as the message names them, so the accounts that a directory selects are not compared.
+func (r *Run) IsResentPayment(index int, receipt *types.Receipt) bool {
+	// maxUndatedDelay is less than the period of any recurring payment.
+	const maxUndatedDelay = 12 * time.Hour
+	transfer := &r.Transfers[index]
+	tag, _ := identity.ParseMemo(transfer.Memo)
+	paidTag, _ := identity.ParseMemo(receipt.Memo)
+	creationTime, isUndated := r.UndatedCreationTimes[index]
+	return r.Message != nil && paidTag == tag && receipt.ID == transfer.ID &&
+		receipt.Amount == types.FormatAmount(transfer.Amount, r.Genesis.Decimals) &&
+		(!isUndated || receipt.Memo == transfer.Memo || creationTime.Sub(receipt.BlockTime).Abs() < maxUndatedDelay)
 }
 
 func describeReceipt(receipt *types.Receipt) string {
