@@ -193,13 +193,16 @@ func formatCreditor(account types.Account, amount uint64) string {
 	return fmt.Sprintf("<Cdtr><Nm>%s</Nm></Cdtr><CdtrAcct><Id><Othr><Id>%v</Id></Othr></Id></CdtrAcct>", customer, account)
 }
 
+// missingAccountNumber is that of an account that no member has.
+const missingAccountNumber = 1 << 20
+
 // sendPayment pays payee, and then perhaps cancels, recalls or looks up that payment.
 func (h *hub) sendPayment(payee *hub) {
 	id, amount, to := generateID(), 20_000+amountCounter.Add(1), types.Account{Member: payee.name, Number: rand.Uint32N(3)}
 	path := "/v1/payments" + pickRandom([]string{"", "", "?wait=final"})
 	if drawPercent(35) {
 		if isVersion5() && drawPercent(5) {
-			to.Number = 1 << 20 // No member has this account.
+			to.Number = missingAccountNumber
 		}
 		h.sendUntilDecided(path, formatCreditTransfer(id, to, amount, isVersion5() && drawPercent(75)), func(e *exchange) { checkStatusReport(e, amount) })
 		reference := fmt.Sprintf("<%s>%s</%[1]s>", map[bool]string{true: "OrgnlUETR", false: "OrgnlEndToEndId"}[isUETR(id)], id)
@@ -324,7 +327,8 @@ func checkStatusReport(e *exchange, amount uint64) {
 			isRight = isRight || (status == "ACSP" && first.code == codeReserved) ||
 				(hasEnded && status == "ACSC" && code == codeSettled) || (hasEnded && status == "RJCT" && code != codeSettled)
 		}
-		if !isRight || (e.Status != 200 && (status != "PDNG" || !predatesUpgrade(e))) {
+		isUnsent := e.Status == 422 && first == nil && strings.Contains(e.Request, fmt.Sprint("/", missingAccountNumber, "<"))
+		if !isRight || (e.Status != 200 && (status != "PDNG" || (!predatesUpgrade(e) && !isUnsent))) {
 			reportViolation("pacs.002 "+status, e, "first outcome %+v: %s", first, e.Answer)
 		}
 	})

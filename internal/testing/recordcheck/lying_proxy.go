@@ -48,8 +48,6 @@ func (p *lyingProxy) drawLie() bool {
 func isRelayedLie(e *exchange) bool {
 	deniesPayment := e.code == "not_found" || strings.Contains(e.Answer, "is no payment of the inbox") ||
 		strings.Contains(e.Answer, " is unknown, and ") || strings.Contains(e.Answer, " is pending, and ")
-	// A gateway that cannot look up the hold with which it has voided a message reports only the conflict.
-	deniesPayment = deniesPayment || (e.Status == 409 && findISOStatus(e) == "PDNG")
 	isRefusal := e.Status == 400 || e.Status == 404 || findISOStatus(e) == "PDNG"
 	return *liePercent > 0 && (deniesPayment || (isRefusal && strings.Contains(e.Answer, falseProblemDetail)))
 }
