@@ -202,3 +202,5 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | Do 1,000 validators hold 30,000/s while a site fails? Does a rolling upgrade from version 4's full mesh disturb 1,000 under load? Do 640 hold 500 ms slots on three sites? | 30,000/s among 1,000 needs about 600 cores, and the other two about 200. On 32 cores every deadline is decided by crowding. | 125 machines with eight cores, and 7 for the load, for one run each |
 | Do 160 validators hold 100,000/s within 5 s, now that a failed-over member is admitted and urgent batches are larger? Do the more frequent increments cost capacity? | As in the first row | As in the first row |
 | What do the fault table, a rolling upgrade and a power loss of all give after the changes to restarts, in three runs? Do the brief's failures and a takeover by standbys pass among 640 with a core each, where 32 cores fail? Do 1,000 with two cores hold 30,000/s? | 32 cores give each of 640 a twentieth of a core, and only separate machines drop unsynced writes. | 125 machines with eight cores and 6 for the load; 125 more only for the last question |
+| Where does the CPU time of 640 validators with half a core each go at 25,000/s, before and after the work on the cost of a transfer? Do they hold that rate while a site fails? Does a burst still use up their fault tolerance? | They need about 250 cores. On 32, the cost per batch, message and packet is hidden by crowding. | 40 machines with eight cores and 16 validators each, and 4 for the load |
+| Does a ledger of 100 million accounts hold 30,000/s for ten minutes on three sites, while a site fails and an erased validator catches up? | Twelve validators need 24 cores that nothing else uses, the load six more, and the emulated links several, since a snapshot of 1 GB crosses them. | 12 machines with two cores, and 2 for the load |
