@@ -37,6 +37,10 @@ type pacedReader struct {
 	isPaced func() bool
 	// interval, unless 0, replaces readInterval.
 	interval time.Duration
+	// getAdmissionDelay, unless nil, is safe for concurrent use. It returns for how long the input can wait
+	// while the connection sends no response. responded then has an element, and may be nil.
+	getAdmissionDelay func() time.Duration
+	responded         chan struct{}
 	// buffer is nil unless the last read from socket was paced. unread is its remainder.
 	buffer    *[coalescedBytes]byte
 	unread    []byte
@@ -58,9 +62,32 @@ func (r *pacedReader) recordRead(isFull bool) {
 	r.hasStandingQueue.Store(r.fullReadCount >= minBacklogReads && time.Since(r.fullSince) >= minBacklogDuration)
 }
 
+// waitForInput ends its longer wait at a response, after which the client may send a window update or its next request.
+func (r *pacedReader) waitForInput(isPaced bool, admissionDelay time.Duration) {
+	if socket, isSocket := r.socket.(net.Conn); isSocket {
+		setMinReadyBytes(socket, 2*coalescedBytes)
+		defer setMinReadyBytes(socket, 1)
+	}
+	if admissionDelay > 0 {
+		select {
+		case <-time.After(admissionDelay):
+			return
+		case <-r.responded:
+		}
+	}
+	if isPaced {
+		interval := cmp.Or(r.interval, readInterval)
+		time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
+	}
+}
+
 func (r *pacedReader) Read(destination []byte) (int, error) {
 	if len(r.unread) == 0 && r.err == nil {
-		if !r.isPaced() {
+		isPaced, admissionDelay := r.isPaced(), time.Duration(0)
+		if r.getAdmissionDelay != nil {
+			admissionDelay = r.getAdmissionDelay()
+		}
+		if !isPaced && admissionDelay == 0 {
 			r.buffer = nil
 			r.recordRead(false)
 			return r.socket.Read(destination)
@@ -68,12 +95,11 @@ func (r *pacedReader) Read(destination []byte) (int, error) {
 		if r.buffer == nil {
 			r.buffer = new([coalescedBytes]byte)
 		} else if r.readBytes < minBulkReadBytes {
-			interval := cmp.Or(r.interval, readInterval)
-			time.Sleep(interval - time.Duration(time.Now().UnixNano())%interval)
+			r.waitForInput(isPaced, admissionDelay)
 		}
 		r.readBytes, r.err = r.socket.Read(r.buffer[:])
 		r.unread = r.buffer[:r.readBytes]
-		r.recordRead(r.readBytes == coalescedBytes)
+		r.recordRead(isPaced && r.readBytes == coalescedBytes)
 	}
 	count := copy(destination, r.unread)
 	if r.unread = r.unread[count:]; len(r.unread) > 0 {

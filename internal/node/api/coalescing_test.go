@@ -125,3 +125,20 @@ func TestOnlyASocketThatStaysFullHasAStandingQueue(t *testing.T) {
 		})
 	}
 }
+
+func TestReaderWaitsForTheNextAdmissionUnlessItHasResponded(t *testing.T) {
+	const admissionDelay, responseDelay = 100 * time.Millisecond, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		reader := pacedReader{
+			socket: iotest.OneByteReader(bytes.NewReader([]byte("abc"))), isPaced: func() bool { return false },
+			getAdmissionDelay: func() time.Duration { return admissionDelay }, responded: make(chan struct{}, 1),
+		}
+		time.AfterFunc(admissionDelay+responseDelay, func() { reader.responded <- struct{}{} })
+		for index, expected := range []time.Duration{0, admissionDelay, responseDelay} {
+			start := time.Now()
+			if count, err := reader.Read(make([]byte, 8)); count != 1 || err != nil || time.Since(start) != expected {
+				t.Errorf("read %d returned %d bytes and %v after %v, expected 1 byte after %v", index, count, err, time.Since(start), expected)
+			}
+		}
+	})
+}

@@ -27,11 +27,12 @@ var errConnectionLimit = apitypes.NewProblem(apitypes.CodeOverloaded, "the serve
 // limitedListener bounds the number of connections.
 type limitedListener struct {
 	net.Listener
-	limit        int64
-	openCount    atomic.Int64
-	budget       memoryBudget
-	streams      streamCounts
-	readInterval time.Duration
+	limit             int64
+	openCount         atomic.Int64
+	budget            memoryBudget
+	streams           streamCounts
+	readInterval      time.Duration
+	getAdmissionDelay func() time.Duration
 	// tlsConfig may be nil.
 	tlsConfig *tls.Config
 	// spares is a ring that belongs to the goroutine of Accept.
@@ -44,7 +45,7 @@ type limitedListener struct {
 
 func newLimitedListener(listener net.Listener, config *FrontConfig) *limitedListener {
 	l := &limitedListener{Listener: listener, limit: int64(cmp.Or(config.MaxConnections, getConnectionLimit())), tlsConfig: config.TLS.Clone()}
-	l.readInterval = config.ReadInterval
+	l.readInterval, l.getAdmissionDelay = config.ReadInterval, config.getAdmissionDelay
 	if l.budget.limitBytes = config.MaxMemoryBytes; l.tlsConfig != nil {
 		l.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	}

@@ -53,6 +53,9 @@ type FrontConfig struct {
 	ReadInterval time.Duration
 	// ReportProblem converts an error for the client, and counts it.
 	ReportProblem func(error) *apitypes.Problem
+
+	// getAdmissionDelay is that of the ingress. A front without submissions has none.
+	getAdmissionDelay func() time.Duration
 }
 
 func (c *FrontConfig) requiresCertificate() bool { return c.TLS != nil && c.TLS.ClientCAs != nil }

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"marlowe.example/marrow/internal/node/ingress"
 )
 
 const (
@@ -37,6 +40,8 @@ type plaintextConnection struct {
 
 	// streamCount is the number of open HTTP/2 streams.
 	streamCount atomic.Int64
+	// waitingCount is the number of submissions that wait for finality.
+	waitingCount atomic.Int64
 	// expectsData is set if the last HTTP/2 frame, such as a response's header, left its stream open without any data.
 	expectsData atomic.Bool
 	writer      coalescingWriter
@@ -53,7 +58,10 @@ func newPlaintextConnection(socket *connection, config *tls.Config) *plaintextCo
 	if config != nil {
 		p.Conn = tls.Server(recordReader{socket}, config)
 	}
-	socket.plaintext, socket.reader = p, pacedReader{socket: socket.Conn, isPaced: p.isPaced, interval: socket.listener.readInterval}
+	socket.plaintext, socket.reader = p, pacedReader{
+		socket: socket.Conn, isPaced: p.isPaced, interval: socket.listener.readInterval,
+		getAdmissionDelay: p.getAdmissionDelay, responded: make(chan struct{}, 1),
+	}
 	p.writer.connection = p.Conn
 	return p
 }
@@ -62,6 +70,13 @@ func (p *plaintextConnection) isBusy() bool { return p.streamCount.Load() >= min
 
 func (p *plaintextConnection) isPaced() bool {
 	return p.isBusy() && p.socket.listener.streams.all.Load() >= minPacedStreams
+}
+
+func (p *plaintextConnection) getAdmissionDelay() time.Duration {
+	if p.waitingCount.Load() < ingress.MinScheduledWaiters {
+		return 0
+	}
+	return p.socket.listener.getAdmissionDelay()
 }
 
 func (p *plaintextConnection) Write(data []byte) (int, error) {

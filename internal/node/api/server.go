@@ -85,6 +85,7 @@ func New(config Config) (*Server, error) {
 	s.Front = NewFront(FrontConfig{
 		Title: "Marrow", Logger: config.Logger, Token: config.Token, TLS: config.TLS, Explorer: config.Explorer,
 		MaxConnections: config.MaxConnections, MaxMemoryBytes: config.MaxMemoryBytes, ReportProblem: s.reportProblem,
+		getAdmissionDelay: config.Ingress.GetAdmissionDelay,
 	})
 	s.metrics, s.policies = newMetrics(s), s.newPolicies()
 	s.registerRoutes()

@@ -14,12 +14,19 @@ const maxUnsentBytes = 64 << 10
 // limitUnsentBytes keeps the node from encoding megabytes of events into the
 // kernel's buffer for each reader that has stopped reading.
 func limitUnsentBytes(connection net.Conn) {
+	setSocketOption(connection, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+}
+
+// setMinReadyBytes keeps less input than sizeBytes from waking a thread of the runtime's poller.
+func setMinReadyBytes(connection net.Conn, sizeBytes int) {
+	setSocketOption(connection, unix.SOL_SOCKET, unix.SO_RCVLOWAT, sizeBytes)
+}
+
+func setSocketOption(connection net.Conn, level, option, value int) {
 	if socket, isTCP := connection.(*net.TCPConn); isTCP {
 		if raw, err := socket.SyscallConn(); err == nil {
-			// A socket that is closed or lacks the option keeps the kernel's own limit.
-			_ = raw.Control(func(descriptor uintptr) {
-				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-			})
+			// A socket that is closed or lacks the option keeps the kernel's own value.
+			_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), level, option, value) })
 		}
 	}
 }

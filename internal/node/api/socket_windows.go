@@ -5,4 +5,7 @@ import "net"
 // limitUnsentBytes does nothing, because Windows lacks TCP_NOTSENT_LOWAT.
 func limitUnsentBytes(net.Conn) {}
 
+// setMinReadyBytes does nothing, because Windows wakes no thread without a pending read.
+func setMinReadyBytes(net.Conn, int) {}
+
 func getConnectionLimit() int { return maxConnections }

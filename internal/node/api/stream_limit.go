@@ -62,6 +62,12 @@ func (l *streamLimiter) Pop() (http2.FrameWriteRequest, bool) {
 	if isReady {
 		l.connection.plaintext.expectsData.Store(frame.StreamID() != 0 && frame.DataSize() == 0)
 	}
+	if isReady && frame.DataSize() > 0 {
+		select {
+		case l.connection.reader.responded <- struct{}{}:
+		default:
+		}
+	}
 	return frame, isReady
 }
 

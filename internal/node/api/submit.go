@@ -103,6 +103,10 @@ func (s *outcomeServer) submitTransactions(r *http.Request, body []byte) (any, e
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d transactions and wait_ms %d, expected at least 1 and at most %d",
 			len(transactions), request.WaitMilliseconds, apitypes.MaxWait.Milliseconds())
 	}
+	if accepted := getConnection(r.Context()); accepted != nil && wait > 0 {
+		accepted.plaintext.waitingCount.Add(1)
+		defer accepted.plaintext.waitingCount.Add(-1)
+	}
 	start := time.Now()
 	response, err := s.config.Ingress.Submit(r.Context(), transactions, wait)
 	if err == nil {

@@ -31,6 +31,7 @@ var (
 func (in *Ingress) Submit(ctx context.Context, encoded [][]byte, wait time.Duration) (*apitypes.SubmitResponse, error) {
 	s, err := parseSubmission(encoded, apitypes.ParseTransaction)
 	if err == nil {
+		s.waitsForFinality = wait > 0
 		err = in.queue.push(s)
 	}
 	if err == nil {

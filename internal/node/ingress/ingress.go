@@ -73,7 +73,7 @@ type Store interface {
 	ReadHistoryPath(height, laterHeight uint64) (types.HistoryPath, error)
 }
 
-// Config holds the dependencies of an Ingress. All but CapacityFactor are required.
+// Config holds the dependencies of an Ingress. All but the last two are required.
 type Config struct {
 	Genesis *types.Genesis
 	Scheme  bls.Scheme
@@ -85,6 +85,8 @@ type Config struct {
 	Now     func() time.Time
 	// CapacityFactor multiplies the limits on pending transfers. 0 means 1.
 	CapacityFactor int
+	// GetAdmissionDelay, unless nil, is mempool.AdmissionSchedule.GetDelay.
+	GetAdmissionDelay func() time.Duration
 }
 
 // Ingress is safe for concurrent use.

@@ -23,11 +23,13 @@ const (
 	// pending transfers, and gives 8,000 requests/s groups of 160.
 	groupInterval     = 4 * time.Millisecond
 	busyGroupInterval = 20 * time.Millisecond
-	// Early in a slot, where a wait makes no transfer miss its block, a busy node has as few as minGroupsPerSlot.
+	minBusyTransfers  = 1 << 14
+	minBusyWaiters    = 1024
+	// From MinScheduledWaiters waiting requests, further ones that wait for finality follow Config.GetAdmissionDelay.
 	// An equation costs as much for each key as for two signatures, and as much for itself as for 250.
-	minGroupsPerSlot = 20
-	minBusyTransfers = 1 << 14
-	minBusyWaiters   = 1024
+	MinScheduledWaiters = 16
+	// readDuration lets a group take the requests that the API reads at the same scheduled time.
+	readDuration = 3 * time.Millisecond
 	// An admission that lasts maxAdmissionWait is waiting for a disk, an archive or
 	// peers, so the next group's admission starts.
 	maxAdmissionWait = 20 * time.Millisecond
@@ -44,10 +46,12 @@ type admissionQueue struct {
 	sizeBytes   atomic.Int64
 	// wakeup has an element while submissions may not be empty.
 	wakeup chan struct{}
+	// urgent has an element after a submission that does not wait for finality, or that fills a group.
+	urgent chan struct{}
 }
 
 func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{wakeup: make(chan struct{}, 1)}
+	return &admissionQueue{wakeup: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 }
 
 // sendSignal adds an element to a buffered channel unless it is full.
@@ -91,6 +95,9 @@ func (q *admissionQueue) push(s *submission) error {
 	q.itemCounts.AddAmount(s.member, s.getWeight())
 	q.sizeBytes.Add(s.sizeBytes)
 	q.submissions.Push(s.member, s)
+	if !s.waitsForFinality || q.itemCounts.GetTotal() >= maxGroupItems {
+		sendSignal(q.urgent)
+	}
 	sendSignal(q.wakeup)
 	return nil
 }
@@ -99,6 +106,10 @@ func (q *admissionQueue) push(s *submission) error {
 func (q *admissionQueue) popGroup() (submissions group, hasMore bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	select {
+	case <-q.urgent:
+	default:
+	}
 	for itemCount, now := 0, time.Now(); itemCount < maxGroupItems && q.submissions.Len() > 0; {
 		if _, s := q.submissions.Pop(); now.Sub(s.queuedAt) > maxQueueDelay {
 			q.finishLocked(s, errQueueFull)
@@ -143,7 +154,7 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	screening, admitting := make(chan struct{}, workerCount), make(chan struct{}, workerCount)
-	remoteGroups := &groupMerger{selectInterval: in.selectBusyGroupInterval, workers: &workers, admit: func(submissions group) {
+	remoteGroups := &groupMerger{selectInterval: in.selectLookupInterval, workers: &workers, admit: func(submissions group) {
 		in.queue.finishGroup(submissions, in.admitSubmissions(ctx, submissions))
 	}}
 	for {
@@ -163,21 +174,35 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 			defer time.AfterFunc(maxAdmissionWait, release).Stop()
 			in.admitGroup(ctx, submissions, remoteGroups)
 		})
-		if !hasMore && (in.waitingCount.Load() >= minBusyWaiters || in.CountPending() >= minBusyTransfers) {
-			time.Sleep(in.selectBusyGroupInterval())
-		} else if !hasMore {
-			time.Sleep(groupInterval)
+		if !hasMore {
+			in.waitForNextGroup()
 		}
 	}
 }
 
-func (in *Ingress) selectBusyGroupInterval() time.Duration {
-	slot := in.config.Genesis.SlotDuration()
-	remaining := slot - in.config.Now().Sub(in.config.Genesis.SlotEnd(0))%slot
-	if remaining < slot/4 {
-		return busyGroupInterval
+// GetAdmissionDelay returns for how long a submission that waits for finality can be left unread.
+func (in *Ingress) GetAdmissionDelay() time.Duration {
+	if in.config.GetAdmissionDelay == nil {
+		return 0
 	}
-	return max(slot/minGroupsPerSlot, busyGroupInterval)
+	return in.config.GetAdmissionDelay()
+}
+
+func (in *Ingress) waitForNextGroup() {
+	start, waitingCount := time.Now(), in.waitingCount.Load()
+	isBusy := waitingCount >= minBusyWaiters || in.CountPending() >= minBusyTransfers
+	if delay := in.GetAdmissionDelay(); delay > 0 && (isBusy || waitingCount >= MinScheduledWaiters) {
+		select {
+		case <-time.After(delay + readDuration):
+			return
+		case <-in.queue.urgent:
+		}
+	}
+	if isBusy {
+		time.Sleep(busyGroupInterval - time.Since(start))
+	} else {
+		time.Sleep(groupInterval - time.Since(start))
+	}
 }
 
 // admitGroup admits submissions together, unless one of them could then fail or delay the others.

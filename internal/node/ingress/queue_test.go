@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"marlowe.example/marrow/apitypes"
@@ -57,5 +58,33 @@ func TestMemberMayFillThePendingTableOnlyWhileItIsAlone(t *testing.T) {
 	}
 	if table.weights.AddAmount("flood", 4*baseMaxWeight); !table.hasCapacity("acme") {
 		t.Error("a member below its share was refused")
+	}
+}
+
+func TestOnlySubmissionsThatWaitForFinalityFollowTheSchedule(t *testing.T) {
+	const admissionDelay = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		waitingCount, itemCount int
+		waitsForFinality        bool
+		expected                time.Duration
+	}{
+		"busy node":  {MinScheduledWaiters, 1, true, admissionDelay + readDuration},
+		"idle node":  {MinScheduledWaiters - 1, 1, true, groupInterval},
+		"no wait":    {MinScheduledWaiters, 1, false, groupInterval},
+		"full group": {MinScheduledWaiters, maxGroupItems, true, groupInterval},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in := &Ingress{queue: newAdmissionQueue(), pending: newPendingTable(apitypes.AtBlock{}, 1)}
+			in.config.GetAdmissionDelay = func() time.Duration { return admissionDelay }
+			in.waitingCount.Store(int64(test.waitingCount))
+			queued, start := newQueuedSubmission("acme", test.itemCount), time.Now()
+			queued.waitsForFinality = test.waitsForFinality
+			if err := in.queue.push(queued); err != nil {
+				t.Fatal(err)
+			}
+			if in.waitForNextGroup(); time.Since(start) != test.expected {
+				t.Errorf("%s: the next group starts after %v, expected %v", name, time.Since(start), test.expected)
+			}
+		})
 	}
 }

@@ -56,3 +56,14 @@ func (m *groupMerger) admitWaiting() bool {
 	}
 	return len(submissions) > 0
 }
+
+// selectLookupInterval is long early in a slot, where a wait and a round trip make no transfer miss its block.
+func (in *Ingress) selectLookupInterval() time.Duration {
+	const minLookupsPerSlot = 20
+	slot := in.config.Genesis.SlotDuration()
+	remaining := slot - in.config.Now().Sub(in.config.Genesis.SlotEnd(0))%slot
+	if remaining < slot/4 {
+		return busyGroupInterval
+	}
+	return max(slot/minLookupsPerSlot, busyGroupInterval)
+}

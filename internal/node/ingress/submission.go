@@ -25,6 +25,8 @@ type submission struct {
 	member    string
 	sizeBytes int64
 	queuedAt  time.Time
+	// waitsForFinality means that an earlier admission would not bring an earlier answer, except for a refusal or a repeat.
+	waitsForFinality bool
 	// admitted gets the result of the admission. Until then, a worker owns the submission.
 	admitted chan error
 }

@@ -102,10 +102,12 @@ func (p *Pool) scheduleForwarding() {
 	if disseminator != p.turn.Leader {
 		pathDelay += max(pathDelay, p.peers.Timing.EstimateLatency(p.turn.Leader))
 	}
-	remaining := getTimeUntilSeal(p.ctx, p.peers, p.turn) - pathDelay - margin
+	untilSeal, attestationDelay := getTimeUntilSeal(p.ctx, p.peers, p.turn), p.keepers.EstimateDelay()
+	remaining := untilSeal - pathDelay - margin
+	p.Admissions.setDeadline(remaining-attestationDelay, untilSeal)
 	delay := p.getCollectionDelay(remaining)
 	// What needs no other keeper can still follow in a later message.
-	if attestationDelay := p.keepers.EstimateDelay(); remaining >= attestationDelay {
+	if remaining >= attestationDelay {
 		remaining -= attestationDelay
 	}
 	switch {

@@ -51,7 +51,8 @@ func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
 
 // Pool holds the transactions that this node's clients submitted.
 type Pool struct {
-	Quota *Quota
+	Quota      *Quota
+	Admissions *AdmissionSchedule
 
 	ctx    *loop.Context
 	tuning *tuning.Batches
@@ -72,8 +73,8 @@ type Pool struct {
 // NewPool returns an empty pool for the chain of keepers.
 func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, keepers *keeper.Keeper) *Pool {
 	p := &Pool{
-		Quota: newQuota(ctx, batches),
-		ctx:   ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
+		Quota: newQuota(ctx, batches), Admissions: &AdmissionSchedule{ctx: ctx},
+		ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
 		forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
 	p.sendTimer, p.deliveryTimer = loop.NewTrigger(ctx, p.forwardTransactions), loop.NewTrigger(ctx, p.checkDelivery)
