@@ -188,10 +188,14 @@ func (g *Gateway) resolvePayment(ctx context.Context, a action, original run.Res
 	return latest, nil
 }
 
-func (g *Gateway) returnPayment(ctx context.Context, a action) (run.Result, error) {
-	request := returns.Request{
+func (g *Gateway) newReturnRequest(a action) returns.Request {
+	return returns.Request{
 		Payer: a.payment.payer, PaymentID: a.payment.id, Payee: g.member, Amount: a.amount, Reason: a.reason, Name: a.returnName,
 	}
+}
+
+func (g *Gateway) returnPayment(ctx context.Context, a action) (run.Result, error) {
+	request := g.newReturnRequest(a)
 	switch sent, err := returns.Execute(ctx, g.config.Client, g.config.Genesis, g.signer, request); {
 	case sent == nil:
 		return run.Result{}, err

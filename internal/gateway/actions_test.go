@@ -87,7 +87,7 @@ func TestInstantPaymentCountsFromItsAcceptance(t *testing.T) {
 	strictPayer.postPayment(first).requireCodes(http.StatusOK, "ACSP")
 
 	original := quoteMessage(findText(hold.Message, "MsgId"))
-	otherPayee.postPayment(formatAnswer(original+formatReferences("Orgnl", 2), "<TxSts>ACCP</TxSts>")).requireAnswer(http.StatusBadRequest, "no payment of the inbox")
+	otherPayee.postPayment(formatAnswer(original+formatReferences("Orgnl", 2), "<TxSts>ACCP</TxSts>")).requireCodes(http.StatusOK, "PDNG AG09")
 	otherPayee.postPayment(formatAnswer(formatReferences("Orgnl", 1), "<TxSts>ACCP</TxSts>")).requireAnswer(http.StatusBadRequest, "does not identify the payer")
 	otherPayee.postPayment(formatStatusRequest(original)).requireCodes(http.StatusOK, "ACSP")
 	for _, hub := range []*testHub{otherPayee, payee} {
@@ -123,6 +123,11 @@ func formatRecall(references string) string {
 		"<Assgnmt><Id>recall</Id></Assgnmt><Undrlyg><TxInf>"+references+"<CxlRsnInf><Rsn><Cd>DUPL</Cd></Rsn></CxlRsnInf></TxInf></Undrlyg>")
 }
 
+func formatRecallRefusal(original string) string {
+	return formatMessage("camt.029.001.09", "RsltnOfInvstgtn", "<Assgnmt><Id>refusal</Id></Assgnmt><CxlDtls><TxInfAndSts>"+original+
+		"<TxCxlSts>RJCR</TxCxlSts><CxlStsRsnInf><Rsn><Cd>CUST</Cd></Rsn></CxlStsRsnInf></TxInfAndSts></CxlDtls>")
+}
+
 func formatReturn(returnID, original, amount string) string {
 	return formatMessage("pacs.004.001.10", "PmtRtr", formatHeader("return", 1)+"<TxInf><RtrId>"+returnID+"</RtrId>"+original+
 		`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn></RtrRsnInf></TxInf>")
@@ -142,8 +147,7 @@ func TestRecallsAndReturnsHappenOnce(t *testing.T) {
 	if recall := events[1].Message; findText(recall, "OrgnlMsgId") != messageID || findText(recall, "OrgnlTxId") != "tx-1" {
 		t.Errorf("the recall does not quote the message %s and tx-1: %s", messageID, recall)
 	}
-	refusal := formatMessage("camt.029.001.09", "RsltnOfInvstgtn", "<Assgnmt><Id>refusal</Id></Assgnmt><CxlDtls><TxInfAndSts>"+quoteMessage(messageID)+
-		"<TxCxlSts>RJCR</TxCxlSts><CxlStsRsnInf><Rsn><Cd>CUST</Cd></Rsn></CxlStsRsnInf></TxInfAndSts></CxlDtls>")
+	refusal := formatRecallRefusal(quoteMessage(messageID))
 	for range 2 {
 		payee.postPayment(refusal).requireCodes(http.StatusOK, "ACSC")
 		payee.postPayment(formatReturn("r1", quoteMessage(messageID), "4")).requireCodes(http.StatusOK, "ACSC")

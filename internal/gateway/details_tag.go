@@ -68,10 +68,15 @@ func (g *Gateway) recheckTagConflict(ctx context.Context, transfer types.Transfe
 	return first, nil
 }
 
+// hasEvent is false for a payment that has ended in its first block without moving money.
+func hasEvent(receipt *types.Receipt) bool {
+	return receipt.Status == types.StatusSettled || receipt.Status.IsOpen() || receipt.FirstHeight != 0
+}
+
 // readPaymentEvent returns the event with which the member learns of the payment of receipt. It is nil for a payment
 // that the ledger has rejected at once, or whose block is pruned.
 func (g *Gateway) readPaymentEvent(ctx context.Context, receipt *types.Receipt) (*client.Event, error) {
-	if receipt.Status != types.StatusSettled && !receipt.Status.IsOpen() && receipt.FirstHeight == 0 {
+	if !hasEvent(receipt) {
 		return nil, nil
 	}
 	height, index := receipt.Height, receipt.Index

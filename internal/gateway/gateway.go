@@ -17,6 +17,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
@@ -92,8 +93,11 @@ type Gateway struct {
 	// collections is nil unless Config.OwnsProcess is set.
 	collections *collectionScheduler
 	searches    *limiter.Limiter
-	// namesByCursor caches the payments of delivered events, which the hub's answers cite.
-	namesByCursor *lru.Cache[string, deliveredPayment]
+	// quotationSearches lets the transactions of messages share one pass over the events.
+	quotationSearches batcher[quotationSearch, searchMatch]
+	blockReads        singleflight.Group
+	// eventsByCursor caches the delivered payments, which the hub's answers quote.
+	eventsByCursor *lru.Cache[string, *client.Event]
 
 	// lifetime ends when the last requests must answer. It outlasts the client of a request, whose batch others share.
 	lifetime    context.Context
@@ -131,7 +135,8 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	g.lookups = batcher[paymentName, run.Result]{getDelay: func() time.Duration { return lookupBatchDelay }, process: g.lookUpBatch}
 	g.currentBlocks = batcher[struct{}, struct{}]{getDelay: g.getPollDelay, process: g.waitForCurrentBlock}
-	g.namesByCursor, _ = lru.New[string, deliveredPayment](maxCachedNames) // Only a size below 1 fails.
+	g.quotationSearches = batcher[quotationSearch, searchMatch]{getDelay: g.getPollDelay, process: g.searchQuotations}
+	g.eventsByCursor, _ = lru.New[string, *client.Event](maxCachedEvents) // Only a size below 1 fails.
 	g.searches = limiter.New("searches for references", maxBulkReads, maxQueuedReads, config.Timeout)
 	if g.workers = newWorkerPool(g.lifetime); config.OwnsProcess {
 		g.collections = newCollectionScheduler(config.Genesis.SlotDuration())

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
+	"marlowe.example/marrow/internal/payment/iso20022"
 )
 
 const (
@@ -85,13 +87,17 @@ func (g *Gateway) handleInbox(w http.ResponseWriter, r *api.Request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	if cause := page.Events[0].MessageError; cause != "" {
-		return client.NewProblem(client.CodeInvalidTransaction, "read the next event as JSON: %s", cause)
+	return writeDocument(w, http.StatusOK, mediaTypeXML, page.Events[0].writeXML)
+}
+
+// writeXML writes the message of e, or else a notice about e. An error would keep the hub from the later events.
+func (e *InboxEvent) writeXML(output io.Writer) error {
+	if e.MessageError != "" {
+		description := fmt.Sprintf("read the %s %q from %v to %v as JSON: %s", e.Type, e.ID, e.From, e.To, e.MessageError)
+		return iso20022.WriteSystemEvent(output, e.Cursor, description)
 	}
-	return writeDocument(w, http.StatusOK, mediaTypeXML, func(output io.Writer) error {
-		_, err := io.WriteString(output, page.Events[0].Message)
-		return err
-	})
+	_, err := io.WriteString(output, e.Message)
+	return err
 }
 
 // waitForEvent reports whether an event after cursor may have appeared before end.

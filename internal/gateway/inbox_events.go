@@ -177,7 +177,7 @@ func (c *eventConverter) findOriginal(event *InboxEvent) (*types.Receipt, error)
 		return nil, err
 	case receipt == nil:
 		// The payment may be pruned, and a node's claim that it is unknown must not hide the event.
-		return &types.Receipt{ID: name.id, From: types.Account{Member: name.payer}, To: types.Account{Member: payee}, Amount: "0"}, nil
+		return &types.Receipt{ID: name.id, From: types.Account{Member: name.payer}, To: types.Account{Member: payee}}, nil
 	case receipt.To.Member == payee && isPayment(receipt):
 		event.Original.ID = receipt.ID
 		return receipt, nil
@@ -186,12 +186,12 @@ func (c *eventConverter) findOriginal(event *InboxEvent) (*types.Receipt, error)
 }
 
 // describePayment gives an incoming payment the cursor of event as its MsgId. An own one keeps that of the hub.
-func (c *eventConverter) describePayment(event *client.Event, decrypted iso20022.Details) *iso20022.LedgerPayment {
+func (g *Gateway) describePayment(event *client.Event, decrypted iso20022.Details) *iso20022.LedgerPayment {
 	p := &iso20022.LedgerPayment{
-		ID: event.ID, From: event.From, To: event.To, Amount: event.Amount, Currency: c.config.Currency, Memo: event.Memo,
+		ID: event.ID, From: event.From, To: event.To, Amount: event.Amount, Currency: g.config.Currency, Memo: event.Memo,
 		Time: event.BlockTime, Details: decrypted,
 	}
-	if event.To.Member == c.member {
+	if event.To.Member == g.member {
 		p.MessageID = event.Cursor
 	}
 	if event.ItemKind == types.ItemHold {
@@ -212,7 +212,7 @@ func (c *eventConverter) buildNotice(
 		notice.ID, notice.Amount = event.ID, converted.Amount
 		notice.Original, err = c.describeOriginal(ctx, original)
 	case converted.Type != EventStatus:
-		c.namesByCursor.Add(event.Cursor, newDeliveredPayment(event, decrypted))
+		c.cacheDeliveredEvent(event)
 	case event.To.Member == c.member:
 		notice.Original.MessageID, err = c.findFirstCursor(ctx, event)
 	}
@@ -259,19 +259,11 @@ func (c *eventConverter) findFirstCursor(ctx context.Context, later *client.Even
 	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift, c.cursorSuffix}.String(), nil
 }
 
-// describeOriginal returns the payment of receipt as the inbox has delivered it, or as the hub has sent it.
+// describeOriginal is readPayment within the limit of one page.
 func (c *eventConverter) describeOriginal(ctx context.Context, receipt *types.Receipt) (*iso20022.LedgerPayment, error) {
 	if err := c.originals.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer c.originals.Release(1)
-	if original, err := c.readPaymentEvent(ctx, receipt); err != nil {
-		return nil, err
-	} else if original != nil {
-		decrypted, err := c.newDetailsReader().ReadDetails(original)
-		return c.describePayment(original, decrypted), err
-	}
-	return &iso20022.LedgerPayment{
-		ID: receipt.ID, From: receipt.From, To: receipt.To, Amount: receipt.Amount, Currency: c.config.Currency, Time: receipt.BlockTime,
-	}, nil
+	return c.readPayment(ctx, receipt)
 }

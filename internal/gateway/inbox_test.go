@@ -155,3 +155,22 @@ func TestReaderBeyondTheLimitIsRefusedAndBlocksNoPayment(t *testing.T) {
 		(<-responses).requireAnswer(http.StatusOK, `"id":"a"`)
 	}
 }
+
+func TestNoEventStopsAnInboxInXML(t *testing.T) {
+	n := startNetwork(t)
+	hub := n.startGateway(1)
+	unpaid := types.Transfer{ID: "unpaid", From: newAccount(2), To: newAccount(1), Amount: 1e19 + 1}
+	testnet.Must(n.newClient(n.Nodes[0].API).ExecuteTransfer(t.Context(), n.keys[2], unpaid))
+	n.sendItems(2, types.NewRecall(unpaid, types.ReasonCode{'F', 'R', 'A', 'D'}, 1))
+	n.sendItems(2, newTransfers("later", 2, 1, 1)...)
+	cursor := ""
+	for _, expected := range [][]string{{"camt.056", ">unpaid<"}, {"pacs.008", ">later0<"}} {
+		cursor = hub.getPath("/v1/inbox?format=xml&wait=60s&cursor="+cursor).requireAnswer(http.StatusOK, expected...).header.Get(cursorHeader)
+	}
+	// With over five decimals in the genesis, any member can pay an amount that ISO 20022 cannot express.
+	var output bytes.Buffer
+	event := InboxEvent{Type: EventPayment, Cursor: "4:0~1", MessageError: "amount 0.000001 exceeds the 5 decimals"}
+	if err := event.writeXML(&output); err != nil || findText(output.String(), "EvtParam") != event.Cursor || !bytes.Contains(output.Bytes(), []byte("0.000001")) {
+		t.Errorf("the error is %v and the message is %s, expected an admi.004 with the cursor and the cause", err, &output)
+	}
+}

@@ -98,8 +98,9 @@ func TestPaymentThatAnEarlierGatewayHasVoidedStaysRejected(t *testing.T) {
 	void := types.Transfer{ID: formatUETR(1), From: newAccount(0), To: newAccount(0), Amount: 500, Memo: file.Transfers[0].Memo, Kind: types.ItemHold}
 	void.Deadline = voidDeadline
 	testnet.Must(n.newClient(n.Nodes[0].API).ExecuteTransfer(t.Context(), n.keys[0], void))
+	request := formatStatusRequest(quoteMessage("first") + formatReferences("Orgnl", 1) + "<OrgnlTxRef>" + formatParty("Cdtr", "4711") + "</OrgnlTxRef>")
 	for _, h := range []*testHub{hub, informedHub} {
-		for _, body := range []string{message, strings.Replace(message, ">first<", ">second<", 1), formatStatusRequest(quoteMessage("first") + formatReferences("Orgnl", 1))} {
+		for _, body := range []string{message, strings.Replace(message, ">first<", ">second<", 1), request} {
 			h.postPayment(body).requireCodes(http.StatusOK, "RJCT NARR")
 		}
 	}

@@ -4,29 +4,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"slices"
 	"time"
 	"unicode/utf8"
 
-	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// A search for a reference reads at most maxSearchedEvents, by default from defaultSearchPeriod ago.
-	maxSearchedEvents      = 100_000
-	defaultSearchPeriod    = 24 * time.Hour
-	maxReferenceCharacters = 35
-	maxListedMatches       = 20
-)
-
-// codeAmbiguousReference reports that several payments have a reference.
-const codeAmbiguousReference client.Code = "ambiguous_reference"
+const maxReferenceCharacters = 35
 
 // lookUpLatest is lookUpPayment that applies options.waitsForFinal.
 func (g *Gateway) lookUpLatest(ctx context.Context, name paymentName, options answerOptions) (run.Result, error) {
@@ -84,64 +72,4 @@ func (g *Gateway) serveStatus(w http.ResponseWriter, r *api.Request, name paymen
 		result.Cause = errors.New("no final block has it so far, but it may be in flight: repeat its request to get an outcome")
 	}
 	return g.writeStatus(ctx, w, name, result, options)
-}
-
-// incompleteSearchError reports that a search has ended before its period.
-type incompleteSearchError struct{ error }
-
-// searchReference returns the ID of the only payment of the period whose details have reference, or "".
-func (g *Gateway) searchReference(ctx context.Context, reference string, from, to time.Time) (string, error) {
-	if len(g.config.DecryptionKeys) == 0 {
-		return "", incompleteSearchError{errors.New("no payment has this ID so far, and without a decryption key the gateway finds no other reference")}
-	}
-	if err := g.searches.Acquire(ctx); err != nil {
-		return "", err
-	}
-	defer g.searches.Release()
-	query := client.EventQuery{Member: g.member, Limit: defaultInboxPage}
-	if !to.IsZero() {
-		page, err := g.config.Client.ListEvents(ctx, client.EventQuery{Member: g.member, From: to, Limit: 1})
-		if err != nil {
-			return "", err
-		} else if len(page.Entries) > 0 {
-			query.Cursor = page.Entries[0].Cursor
-		}
-	}
-	ids, err := g.listMatches(ctx, query, reference, from)
-	if len(ids) > 1 {
-		return "", client.NewProblem(codeAmbiguousReference, "several payments have the reference: pass one of the IDs %q, or a shorter period", ids)
-	}
-	return cmp.Or(ids...), err
-}
-
-// listMatches reads the events of query backward, until one precedes from.
-func (g *Gateway) listMatches(ctx context.Context, query client.EventQuery, reference string, from time.Time) (ids []string, _ error) {
-	reader := g.newDetailsReader()
-	for eventCount := 0; ; {
-		page, err := g.config.Client.ListEventsBackward(ctx, query)
-		if err != nil {
-			return nil, err
-		}
-		for index := range page.Entries {
-			event := &page.Entries[index]
-			if eventCount++; event.BlockTime.Before(from) {
-				return ids, nil
-			} else if eventCount > maxSearchedEvents {
-				return ids, incompleteSearchError{fmt.Errorf("no payment has this ID so far. The search for another reference has "+
-					"ended after %d events, at %s: pass that time as to", maxSearchedEvents, event.BlockTime.Add(time.Millisecond).Format(time.RFC3339Nano))}
-			} else if event.From.Member != g.member {
-				continue
-			}
-			decrypted, err := reader.ReadDetails(event)
-			if err != nil {
-				return nil, err
-			}
-			if decrypted.HasReference(reference) && len(ids) < maxListedMatches && !slices.Contains(ids, event.ID) {
-				ids = append(ids, event.ID)
-			}
-		}
-		if query.Cursor = page.NextCursor; query.Cursor == "" {
-			return ids, nil
-		}
-	}
 }

@@ -126,6 +126,20 @@ func parseLedgerAccount(text string) (account types.Account, isValid bool) {
 	return account, err == nil && strings.Trim(account.Member, "0123456789-") != ""
 }
 
+// FindBankMember returns the member that settles for the bank with identifiers, or "" unless d lists exactly one account for it.
+func (d Directory) FindBankMember(identifiers []string) string {
+	if bank, err := d.findBank(identifiers); err == nil {
+		return bank.Member
+	}
+	return ""
+}
+
+// FindPartyAccount returns the account that covers party as a customer, or the zero value.
+func (d Directory) FindPartyAccount(party *iso20022.Party) types.Account {
+	found, _ := d.resolveAccount(party, false) // An error comes with the zero value.
+	return found.Account
+}
+
 // ResolveCreditor returns the account that payment credits.
 func (d Directory) ResolveCreditor(payment *iso20022.Payment) (types.Account, error) {
 	creditor, err := d.resolveParty(&payment.Creditor, payment.IsInterbank)

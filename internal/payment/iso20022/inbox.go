@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"time"
+	"unicode/utf8"
 
 	"marlowe.example/marrow/types"
 )
@@ -25,7 +26,7 @@ type LedgerPayment struct {
 	// ID is the payer's ID on the ledger.
 	ID       string
 	From, To types.Account
-	// Amount is in the syntax of types.FormatAmount.
+	// Amount is in the syntax of types.FormatAmount. It is empty for an unknown original of a Notice.
 	Amount, Currency string
 	// Memo is the remittance text of a payment without readable Details.
 	Memo string
@@ -57,6 +58,11 @@ func (w *documentWriter) setPayment(p *LedgerPayment) (references References, no
 	maps.Copy(w.details, p.Details)
 	w.details.setDefaults(p.From, p.To, p.Memo, p.Details != nil)
 	notes = []string{w.details.setDefaultReference(p.ID), w.details[causeKey]}
+	for _, path := range referencePaths {
+		if text := w.details[path]; utf8.RuneCountInString(text) > maxReferenceCharacters {
+			notes = append(notes, path+": "+text)
+		}
+	}
 	return w.details.getReferences(), notes
 }
 
@@ -132,8 +138,11 @@ func (w *documentWriter) writeClearingReference(element string, p *LedgerPayment
 	w.writeElement(element, truncateText(p.MessageID, maxReferenceCharacters))
 }
 
+// writeOriginalSettlement omits an amount that the schema does not allow. Any member can recall an unpaid one of any size.
 func (w *documentWriter) writeOriginalSettlement(p *LedgerPayment) {
-	w.writeAmount("OrgnlIntrBkSttlmAmt", p.Currency, p.Amount)
+	if _, err := newAmount(p.Currency, p.Amount); err == nil && p.Amount != "" {
+		w.writeAmount("OrgnlIntrBkSttlmAmt", p.Currency, p.Amount)
+	}
 	w.writeDate("OrgnlIntrBkSttlmDt", p.Time)
 }
 
@@ -211,5 +220,16 @@ func WritePaymentStatus(output io.Writer, n *Notice, result Result) error {
 	w.writeAcceptanceTime(w.details[acceptancePath])
 	w.writeClearingReference("ClrSysRef", n.Original)
 	w.writeNode(writeOriginalTransaction)
+	return w.closeDocument()
+}
+
+// WriteSystemEvent writes an admi.004 in place of an event that its own message cannot express.
+func WriteSystemEvent(output io.Writer, cursor, description string) error {
+	const maxDescriptionCharacters = 1000
+	w := startDocument(output, "admi.004.001.02", "SysEvtNtfctn")
+	w.openElement("EvtInf")
+	w.writeElement("EvtCd", reasonNarrative)
+	w.writeElement("EvtParam", formatReference(cursor))
+	w.writeElement("EvtDesc", truncateText(description, maxDescriptionCharacters))
 	return w.closeDocument()
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,7 +74,7 @@ func TestNoticesAreReadAsWritten(t *testing.T) {
 		a := request.Actions[0]
 		if testnet.Must(DetectKind(data)) != kind || request.Kind != kind || request.ID != n.MessageID || len(request.Actions) != 1 ||
 			a.ID != n.ID || a.References != n.Original.Details.getReferences() || a.OriginalMessageID != "12:3" ||
-			a.ClearingReference != "12:3" || a.InstructedMember != recipient || a.IsAccepted || a.ReasonCode != n.ReasonCode ||
+			a.ClearingReference != "12:3" || strings.TrimPrefix(strings.Join(a.InstructedAgent, " "), "MMBID:") != recipient || a.IsAccepted || a.ReasonCode != n.ReasonCode ||
 			a.ReasonText != n.ReasonText || a.Debtor.IBAN != "DE07512108001245126162" || a.Creditor.Bank[0] != "BIRCDEFFXXX" ||
 			(a.Amount+a.Currency == "10.5EUR") != (kind == KindReturn) {
 			t.Errorf("%s: request is %+v", kind, request)

@@ -18,6 +18,10 @@ func newAgentPaths(element string) agentPaths {
 	}
 }
 
+func (a *agentPaths) listPaths() []string {
+	return []string{a.element, a.bic, a.bicfi, a.systemCode, a.systemName, a.memberID, a.lei, a.otherID, a.branchID, a.element + bankNameSuffix}
+}
+
 // partyPaths are the paths that identify one side of a payment.
 type partyPaths struct {
 	role, element, iban, number, schemeCode, schemeName, issuer, proxy string
@@ -38,8 +42,7 @@ func newPartyPaths(role, element string, agents ...agentPaths) partyPaths {
 func (p *partyPaths) listPaths() []string {
 	paths := []string{p.iban, p.number, p.schemeCode, p.schemeName, p.issuer, p.proxy}
 	for _, a := range append([]agentPaths{p.bank}, p.agents...) {
-		paths = append(paths, a.element, a.bic, a.bicfi, a.systemCode, a.systemName, a.memberID, a.lei, a.otherID, a.branchID,
-			a.element+bankNameSuffix)
+		paths = append(paths, a.listPaths()...)
 	}
 	return paths
 }

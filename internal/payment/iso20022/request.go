@@ -34,10 +34,12 @@ type Action struct {
 	OriginalMessageID, OriginalMessageName string
 	// ClearingReference is the original's ClrSysRef, or empty.
 	ClearingReference string
-	// InstructedMember is the clearing member ID of InstdAgt or of the assignee, or empty.
-	InstructedMember string
+	// InstructedAgent has the identifiers of InstdAgt or of the assignee, as Party.Bank does, or none.
+	InstructedAgent []string
 	// Debtor and Creditor are those in OrgnlTxRef, which is optional.
-	Debtor, Creditor Party
+	Debtor, Creditor NamedParty
+	// OriginalAmounts has each amount that the message states for the original payment.
+	OriginalAmounts []QuotedAmount
 	// IsAccepted is the answer of a pacs.002 or a camt.029.
 	IsAccepted bool
 	// ReasonCode has four capital letters or digits. It is empty only for a pacs.028 and an acceptance.
@@ -121,13 +123,16 @@ func (r *requestReader) addAction(f fields) error {
 		ID:                cmp.Or(f[layout.idPath], r.ID+"/"+strconv.Itoa(len(r.Actions)+1)),
 		References:        References{f["OrgnlInstrId"], f["OrgnlEndToEndId"], f["OrgnlTxId"], strings.ToLower(f["OrgnlUETR"])},
 		OriginalMessageID: f.getFirst(originalMessageIDPaths...), OriginalMessageName: f.getFirst(originalMessageNamePaths...),
-		ClearingReference: f[layout.clearingPath], InstructedMember: f.getFirst(instructedMemberPaths...),
+		ClearingReference: f[layout.clearingPath],
+	}
+	for index := 0; index < len(instructedAgentPaths) && len(a.InstructedAgent) == 0; index++ {
+		a.InstructedAgent = f.listBankIdentifiers(&instructedAgentPaths[index])
 	}
 	var debtorErr, creditorErr error
-	a.Debtor, debtorErr = f.parseParty(&originalDebtorPaths)
-	a.Creditor, creditorErr = f.parseParty(&originalCreditorPaths)
+	a.Debtor, debtorErr = f.parseNamedParty(&originalDebtorPaths)
+	a.Creditor, creditorErr = f.parseNamedParty(&originalCreditorPaths)
 	err := cmp.Or(f.checkPresent(layout.messageIDPath), layout.checkLengths(f), a.checkReferences(), debtorErr, creditorErr,
-		a.parseAnswer(layout, f), a.parseReason(layout, f), a.parseAmount(layout, f))
+		a.parseAnswer(layout, f), a.parseReason(layout, f), a.parseAmount(layout, f), a.parseOriginalAmounts(f))
 	if err != nil {
 		return fmt.Errorf("transaction %d: %w", len(r.Actions)+1, err)
 	}

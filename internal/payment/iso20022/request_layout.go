@@ -36,7 +36,11 @@ var (
 	originalCreditorPaths    = newPartyPaths("creditor", "OrgnlTxRef/Cdtr")
 	originalMessageIDPaths   = listGroupPaths("OrgnlMsgId")
 	originalMessageNamePaths = listGroupPaths("OrgnlMsgNmId")
-	instructedMemberPaths    = []string{"InstdAgt" + memberIDSuffix, "Assgne" + memberIDSuffix, "Assgnmt/Assgne/Agt" + memberIDSuffix}
+	// instructedAgentPaths name the recipient of a message, the innermost first.
+	instructedAgentPaths = []agentPaths{newAgentPaths("InstdAgt"), newAgentPaths("Assgne"), newAgentPaths("Assgne/Agt"), newAgentPaths("Assgnmt/Assgne/Agt")}
+	originalAmountPaths  = []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"}
+	// instructedAmountPaths have the amount of a pain.001. In a pacs.008, that is the amount before charges and conversion.
+	instructedAmountPaths = []string{"OrgnlInstdAmt", "OrgnlTxRef/Amt/InstdAmt"}
 
 	requestLayouts = map[Kind]*requestLayout{
 		KindStatusRequest: completeLayout(&requestLayout{
@@ -73,10 +77,14 @@ func listGroupPaths(child string) []string {
 
 // completeLayout sets l.referencePaths and l.rules.
 func completeLayout(l *requestLayout) *requestLayout {
-	l.referencePaths = slices.Concat(originalMessageIDPaths, originalMessageNamePaths, instructedMemberPaths,
+	l.referencePaths = slices.Concat(originalMessageIDPaths, originalMessageNamePaths,
 		[]string{l.messageIDPath, l.idPath, l.clearingPath, "OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId"})
 	used := slices.Concat(l.referencePaths, l.statusPaths, originalDebtorPaths.listPaths(), originalCreditorPaths.listPaths(),
+		originalDebtorPaths.listNamePaths(), originalCreditorPaths.listNamePaths(), originalAmountPaths, instructedAmountPaths,
 		[]string{"OrgnlUETR", l.amountPath})
+	for index := range instructedAgentPaths {
+		used = append(used, instructedAgentPaths[index].listPaths()...)
+	}
 	if l.amountPath != "" {
 		used = append(used, strings.Fields("NbOfTxs CtrlSum TtlRtrdIntrBkSttlmAmt")...)
 	}
