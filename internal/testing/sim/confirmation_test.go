@@ -58,11 +58,14 @@ func TestConfirmationOutlastsTheRegistrationOfAnEndedIncarnation(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, Config{})
 			rebootHosts([]*Host{s.Hosts[rebootedIndex]})
+			// The rebooted host can propose in a view that the others have left.
+			witness := s.Hosts[3]
 			s.WaitWithin(stepTimeout, "era-ending proposal", func() bool {
-				return s.getLatestProposal().Header.EndsEra
+				proposal := s.FindProposal(witness.View())
+				return proposal != nil && proposal.Header.EndsEra
 			})
 			undo := s.DropFinalizingVotes()
-			s.WaitForProof(s.getLatestProposal().View, StepPermitF)
+			s.WaitForProof(witness.View(), StepPermitF)
 			s.RunFor(ReactionTime)
 			undo()
 			s.rebootAllAndConfirm()
