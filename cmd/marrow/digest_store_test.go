@@ -46,6 +46,24 @@ func TestInitSelectsADigestStore(t *testing.T) {
 	)
 }
 
+func TestConfirmationNamesAStoreThatWasRemovedFromTheConfiguration(t *testing.T) {
+	c := startCluster(t, 1)
+	const configPath = "nodes/0/config.toml"
+	config, storeDirectory := c.readFile(configPath), t.TempDir()
+	c.writeFile(configPath, fmt.Sprintf("digest_store = '%s'\n%s", storeDirectory, config))
+	c.nodes[0].Stop()
+	c.startNode(0)
+	c.waitForStatus(c.urls[0], "Persistent stores: 100.0%")
+	c.writeFile(configPath, config)
+	c.cutPower(1)
+	confirm := "confirm-intact --home nodes/0 " + c.waitForCode(c.urls[0])
+	refusal := c.runMarrow(1, confirm).stderr
+	c.requireSubstrings(refusal, "directory "+storeDirectory, "--erased-store ")
+	c.runMarrow(1, confirm, "--erased-store", "unknown")
+	c.runMarrow(0, confirm+refusal[strings.LastIndex(refusal, " --erased-store "):])
+	c.waitForStanding(0, "registered")
+}
+
 // Three quarters of the stake return, which is too little for a mass restart.
 func TestPostgreSQLStoreOutlastsAPowerCutAndItsOwnFailures(t *testing.T) {
 	w := newWorkspace(t)

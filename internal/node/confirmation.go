@@ -51,15 +51,21 @@ func (n *node) pollConfirmation() {
 	if published := n.report.Load(); published == nil || !published.canConfirmDisk {
 		n.publishReport()
 	}
-	n.home.ServeConfirmation(n.getConfirmationCode(), func(acceptsRollback bool) home.ConfirmationResult {
-		err := n.replica.Consensus.ConfirmIntactDisk(acceptsRollback)
+	request := n.home.ClaimConfirmation(n.getConfirmationCode())
+	if request == nil {
+		return
+	}
+	confirmation := consensus.Confirmation{AcceptsRollback: request.AcceptsRollback, ErasedStores: request.ErasedStores}
+	n.replica.Consensus.ConfirmIntactDisk(confirmation, func(err error) {
 		if err == nil {
-			return home.ConfirmationAccepted
+			request.SendAnswer(home.ConfirmationAccepted, nil)
+			return
 		}
 		n.options.Logger.Error("the confirmation of an intact disk was refused", "error", err)
 		if errors.Is(err, consensus.ErrRolledBack) {
-			return home.ConfirmationRolledBack
+			request.SendAnswer(home.ConfirmationRolledBack, nil)
+		} else {
+			request.SendAnswer(home.ConfirmationRefused, err)
 		}
-		return home.ConfirmationRefused
 	})
 }

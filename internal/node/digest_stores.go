@@ -4,13 +4,16 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/node/digeststore"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
 )
@@ -47,19 +50,13 @@ func openPersistentStore(h *home.Home) (*digeststore.Store, error) {
 // openDigestStores sets n.persistentStore, which the caller must close. digest is the result of openDigest.
 func (n *node) openDigestStores(digest signer.Digest) (stores signer.Stores, err error) {
 	if digest.FS != nil {
-		stores.Volatile = digeststore.NewVolatile(digest.Path)
+		stores.Volatile = digeststore.NewVolatile(digest.Path, func() error { return prepareTmpfs(n.home) })
 	}
 	if n.persistentStore, err = openPersistentStore(n.home); n.persistentStore == nil || err != nil {
 		return stores, err
 	}
 	if stores.Persistent = n.persistentStore; n.options.WrapDigestStore != nil {
 		stores.Persistent = n.options.WrapDigestStore(n.persistentStore)
-	}
-	// A process that has continued without the store has a digest in tmpfs, and nothing to wait for.
-	if _, err := os.Stat(DigestPath(n.home)); err != nil {
-		ctx, cancel := context.WithTimeout(n.loop.ctx, storeBootTimeout)
-		defer cancel()
-		waitForStore(ctx, stores.Persistent, n.options.Logger)
 	}
 	return stores, nil
 }
@@ -70,22 +67,64 @@ func (n *node) closePersistentStore() {
 	}
 }
 
-// waitForStore returns when store answers, or ctx ends.
-func waitForStore(ctx context.Context, store signer.DigestStore, logger *slog.Logger) {
-	for isFirstAttempt := true; ctx.Err() == nil; isFirstAttempt = false {
-		_, err := store.LoadDigest(types.IncarnationID{})
+// waitForStore returns once stores.Persistent, if any, takes a write. If it gives up, every call of that store
+// fails at once until the caller calls finishStart, so that the rest of the start adds no timeout.
+func (n *node) waitForStore(stores *signer.Stores) (finishStart func(), err error) {
+	finishStart = func() {}
+	if stores.Persistent == nil {
+		return finishStart, nil
+	}
+	if signer.IsRestored(n.options.FS, filepath.Join(n.home.DataDirectory(), replica.WatermarksFile)) {
+		stores.Persistent, err = n.waitForHaltRecord(stores.Persistent)
+		return finishStart, err
+	}
+	// A process that has continued without the store has a digest in tmpfs, and nothing to wait for.
+	if _, err := os.Stat(DigestPath(n.home)); err == nil {
+		return finishStart, nil
+	}
+	ctx, cancel := context.WithTimeout(n.loop.ctx, storeBootTimeout-digeststore.Timeout) // The last call outlasts ctx.
+	defer cancel()
+	message := fmt.Sprintf("the node waits for its digest store, and starts without it within %v", storeBootTimeout)
+	if err := n.retryStoreCall(ctx, message, stores.Persistent.CheckWrite); err != nil {
+		finishStart = n.persistentStore.FailCalls(err)
+	}
+	return finishStart, nil
+}
+
+// storeWithHaltRecord answers LoadHalt even if the store has failed again.
+type storeWithHaltRecord struct {
+	signer.DigestStore
+	record []byte
+}
+
+// LoadHalt implements signer.DigestStore.
+func (s *storeWithHaltRecord) LoadHalt() ([]byte, error) { return s.record, nil }
+
+// waitForHaltRecord has no timeout, because only the store can show that a restored node had halted on a fork.
+func (n *node) waitForHaltRecord(store signer.DigestStore) (signer.DigestStore, error) {
+	const message = "the restored node waits for its digest store, which may record a halt on a fork; " +
+		"if the store is lost, replace it with an empty one"
+	loaded := &storeWithHaltRecord{DigestStore: store}
+	if n.retryStoreCall(n.loop.ctx, message, func() (err error) {
+		loaded.record, err = store.LoadHalt()
+		return err
+	}) != nil {
+		return nil, n.loop.ctx.Err()
+	}
+	return loaded, nil
+}
+
+// retryStoreCall returns nil once call succeeds, or its last error once ctx ends.
+func (n *node) retryStoreCall(ctx context.Context, message string, call func() error) error {
+	warning := rate.Sometimes{Interval: storeBootTimeout}
+	for {
+		err := call()
 		if err == nil {
-			return
+			return nil
 		}
-		if isFirstAttempt {
-			logger.Warn(
-				"the node waits for its digest store, and then starts without it",
-				"timeout",
-				storeBootTimeout,
-				"error",
-				err,
-			)
+		warning.Do(func() { n.options.Logger.Warn(message, "error", err) })
+		if time.Sleep(storeBootPollInterval); ctx.Err() != nil {
+			return err
 		}
-		time.Sleep(storeBootPollInterval)
 	}
 }

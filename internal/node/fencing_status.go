@@ -25,6 +25,9 @@ func (n *node) describeFencing(registry *ledger.Registry, state *consensus.Repor
 		PersistentStakeRatio: computeStakeRatio(set, report.PersistentStake),
 		Wait:                 describeFencingWait(set, report),
 	}
+	if n.tmpfsErr != nil && n.persistentStore == nil && report.Standing != fencing.StandingNone {
+		described.DigestStoreError = n.tmpfsErr.Error()
+	}
 	if state.CanConfirmDisk {
 		described.ConfirmationCode = n.getConfirmationCode()
 	}

@@ -65,19 +65,42 @@ func buildTmpfsPath(h *home.Home, identity string) string {
 	return fmt.Sprintf("/dev/shm/marrow-%d/%x", os.Getuid(), name)
 }
 
-// openDigest returns no digest unless its directory is private and on tmpfs.
-func openDigest(h *home.Home) signer.Digest {
+// prepareTmpfs creates the directory of DigestPath and the link to that. It fails unless the directory is private and on tmpfs.
+func prepareTmpfs(h *home.Home) error {
 	path := DigestPath(h)
 	directory := filepath.Dir(path)
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return signer.Digest{}
+		return err
 	}
+	if err := checkPrivateTmpfs(directory); err != nil {
+		return err
+	}
+	if linkPath := GetDigestLinkPath(h); linkPath != "" {
+		if err := moveDigest(linkPath, path); err != nil && os.RemoveAll(path) == nil {
+			return err // Without the link, a change of the transport key would leave a stale digest.
+		}
+	}
+	return nil
+}
+
+// checkPrivateTmpfs allows the set-group-ID bit, which directory can inherit.
+func checkPrivateTmpfs(directory string) error {
 	var info unix.Stat_t
-	if unix.Lstat(directory, &info) != nil || int(info.Uid) != os.Getuid() || info.Mode != unix.S_IFDIR|0o700 || !isOnTmpfs(directory) {
+	if err := unix.Lstat(directory, &info); err != nil {
+		return fmt.Errorf("stat %s: %w", directory, err)
+	}
+	if int(info.Uid) != os.Getuid() || info.Mode&(unix.S_IFMT|0o777) != unix.S_IFDIR|0o700 || !isOnTmpfs(directory) {
+		return fmt.Errorf("%s has owner %d and mode %o, expected a directory on tmpfs with owner %d and mode 700",
+			directory, info.Uid, info.Mode&0o777, os.Getuid())
+	}
+	return nil
+}
+
+// openDigest returns no digest if tmpfs is unusable, and then sets n.tmpfsErr.
+func (n *node) openDigest() signer.Digest {
+	if n.tmpfsErr = prepareTmpfs(n.home); n.tmpfsErr != nil {
+		n.options.Logger.Warn("the node cannot keep its digest on tmpfs until its next start", "error", n.tmpfsErr)
 		return signer.Digest{}
 	}
-	if linkPath := GetDigestLinkPath(h); linkPath != "" && moveDigest(linkPath, path) != nil && os.RemoveAll(path) == nil {
-		return signer.Digest{} // Without the link, a change of the transport key would leave a stale digest.
-	}
-	return signer.Digest{FS: vfs.Default, Path: path}
+	return signer.Digest{FS: vfs.Default, Path: DigestPath(n.home)}
 }

@@ -65,6 +65,8 @@ type node struct {
 	suspicion forkSuspicion
 	// persistentStore is nil if the home selects tmpfs.
 	persistentStore *digeststore.Store
+	// tmpfsErr, unless nil, says why the process has no volatile digest store.
+	tmpfsErr error
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -101,7 +103,9 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 	n.throttleWarning.Interval = time.Minute
 	instanceID := n.loop.random.Uint64()
 	defer n.closePersistentStore()
-	if err := n.openReplica(instanceID); err != nil {
+	if err := n.openReplica(instanceID); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("open %s: %w", h.DataDirectory(), err)
 	}
 	// After a storage failure, Close only repeats it.
@@ -129,11 +133,16 @@ func Run(ctx context.Context, h *home.Home, options Options) (err error) {
 func (n *node) openReplica(instanceID uint64) (err error) {
 	// The restore of a large state would otherwise let the heap grow to twice that state.
 	followCollections()
-	digest := openDigest(n.home)
+	digest := n.openDigest()
 	digestStores, err := n.openDigestStores(digest)
 	if err != nil {
 		return err
 	}
+	finishStart, err := n.waitForStore(&digestStores)
+	if err != nil {
+		return err
+	}
+	defer finishStart()
 	config := replica.Config{
 		DigestStores: digestStores,
 		Genesis:      n.home.Genesis, Scheme: bls.NewScheme(), TransportKey: n.home.TransportKey, InstanceID: instanceID,

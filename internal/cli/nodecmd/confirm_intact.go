@@ -32,11 +32,20 @@ A false confirmation can fork the ledger, and cost the deposit.
 A node that knows of a rollback refuses. Pass --despite-rollback only if every validator was
 restored, and the members agree to abandon all blocks above the height in 'marrow status'.
 
+The node first deletes the key's earlier incarnations from the digest stores that this home has
+used, because a restored snapshot could resume one. If it cannot reach such a store, it refuses,
+and prints the store's ID. Erase that store, and pass the ID to --erased-store:
+  - tmpfs: reboot or power off that machine.
+  - A directory or a database: delete its contents, or destroy it. One that is only down can
+    return. If other validators share it, configure it again instead, and repair it.
+  - "unknown": the home has no list of its stores. Erase any that it has used before.
+
 CODE is the confirmation code in 'marrow status'. It is valid for the running process only.`
 
 func NewConfirmIntactCommand(a *app.App) *cobra.Command {
 	var directory string
 	var acceptsRollback bool
+	var erasedStores []string
 	command := &cobra.Command{
 		Use:   "confirm-intact CODE --home DIRECTORY",
 		Short: "Launch a network, or end its wait for registered stake",
@@ -50,7 +59,7 @@ func NewConfirmIntactCommand(a *app.App) *cobra.Command {
 			timeout := confirmationTimeoutBase + confirmationTimeoutSlots*h.Genesis.SlotDuration()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := h.ConfirmIntactDisk(ctx, arguments[0], acceptsRollback); err != nil {
+			if err := h.ConfirmIntactDisk(ctx, arguments[0], acceptsRollback, erasedStores...); err != nil {
 				return err
 			}
 			return a.PrintResult(map[string]bool{"confirmed": true}, func() {
@@ -61,5 +70,7 @@ func NewConfirmIntactCommand(a *app.App) *cobra.Command {
 	app.AddHomeFlag(command, &directory)
 	command.Flags().BoolVar(&acceptsRollback, "despite-rollback", false,
 		"confirm a disk that is known to be restored, which abandons all later blocks")
+	command.Flags().StringSliceVar(&erasedStores, "erased-store", nil,
+		"state that the digest stores with these `IDS`, which the node cannot reach, are erased")
 	return command
 }

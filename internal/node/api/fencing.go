@@ -28,6 +28,9 @@ func (*Server) describeDigestStoreFailure(status *apitypes.Status) string {
 	if status.Fencing == nil || status.Fencing.DigestStoreError == "" {
 		return ""
 	}
+	if status.Fencing.DigestStore == apitypes.DigestStoreTmpfs {
+		return "the digest store fails, so a restart ends the validator's registration: " + status.Fencing.DigestStoreError
+	}
 	return "the digest store fails, so the validator uses tmpfs, and a reboot ends its registration: " +
 		status.Fencing.DigestStoreError
 }

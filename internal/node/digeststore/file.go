@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -30,27 +31,22 @@ var haltFormat = recordlog.Format{Name: "digest-store-halt", Version: 1}
 
 // fileStore keeps each entry in a file. It opens that for each call, as a network file system requires.
 type fileStore struct {
-	// directory must exist. The store does not create it, so that a volume which is not mounted is an error.
+	// directory must exist if isDurable. The store does not create it, so that a volume which is not mounted is an error.
 	directory string
 	// nameEntry may give several incarnations one file, which then holds the latest.
 	nameEntry func(types.IncarnationID) string
-	haltName  string
-	isDurable bool
-}
-
-// NewVolatile returns a store for one home, in the file at path on tmpfs. It keeps only the latest incarnation.
-func NewVolatile(path string) signer.DigestStore {
-	name := filepath.Base(path)
-	return &Store{backend: &fileStore{
-		directory: filepath.Dir(path), nameEntry: func(types.IncarnationID) string { return name }, haltName: name + ".halt",
-	}}
+	// entryPrefix starts each result of nameEntry.
+	entryPrefix string
+	haltName    string
+	isDurable   bool
 }
 
 // NewDirectory returns the store of scope in directory, which other scopes and hosts may share.
 func NewDirectory(directory string, scope types.Hash) *Store {
+	prefix := fmt.Sprintf("%v-", scope)
 	return newPersistent(&fileStore{
-		directory: directory, haltName: fmt.Sprintf("%v.halt", scope), isDurable: true,
-		nameEntry: func(incarnation types.IncarnationID) string { return fmt.Sprintf("%v-%v", scope, incarnation) },
+		directory: directory, entryPrefix: prefix, haltName: fmt.Sprintf("%v.halt", scope), isDurable: true,
+		nameEntry: func(incarnation types.IncarnationID) string { return fmt.Sprintf("%s%v", prefix, incarnation) },
 	})
 }
 
@@ -72,12 +68,15 @@ func readEntry(file *os.File, incarnation types.IncarnationID) (digest types.Has
 	return digest, nil
 }
 
-// ignoreMissingFile returns nil if err reports a missing file in a directory that exists.
+// ignoreMissingFile returns nil if err reports a missing file, unless a durable store lacks its directory.
 func (s *fileStore) ignoreMissingFile(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Stat(s.directory)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return err
+	if _, err = os.Stat(s.directory); s.isDurable {
+		return err
+	}
+	return nil
 }
 
 func (s *fileStore) loadDigest(_ context.Context, incarnation types.IncarnationID) (types.Hash, error) {
@@ -134,6 +133,37 @@ func (s *fileStore) swapDigest(_ context.Context, incarnation types.IncarnationI
 	}
 	return nil
 }
+
+func (s *fileStore) revokeEntries(ctx context.Context, kept types.IncarnationID) error {
+	files, err := os.ReadDir(s.directory)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if !strings.HasPrefix(file.Name(), s.entryPrefix) || !file.Type().IsRegular() {
+			continue
+		}
+		content, err := os.ReadFile(filepath.Join(s.directory, file.Name()))
+		if err = s.ignoreMissingFile(err); err != nil {
+			return err
+		}
+		if len(content) < entryBytes || content[0] != entryVersion {
+			continue // No record resumes from it.
+		}
+		incarnation, digest := types.IncarnationID(content[1:]), types.Hash(content[entryBytes-len(types.Hash{}):])
+		if incarnation == kept || incarnation == idEntry || s.nameEntry(incarnation) != file.Name() {
+			continue
+		}
+		if err := s.swapDigest(ctx, incarnation, digest, types.Hash{}); errors.Is(err, signer.ErrDigestMismatch) {
+			return fmt.Errorf("another process of the key is using incarnation %v in %s", incarnation, s.directory)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *fileStore) getAddress() string { return "directory " + s.directory }
 
 func (s *fileStore) loadHalt(context.Context) ([]byte, error) {
 	record, err := recordlog.ReadFile(vfs.Default, filepath.Join(s.directory, s.haltName), haltFormat)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -21,7 +22,10 @@ const (
 	retryDuration = Timeout - Timeout/6
 
 	// The lock serializes nodes that start together. An existing table needs no privilege on its schema.
-	// A session that commits without waiting for its disk could lose an acknowledged swap.
+	// A session that commits without waiting for its disk and its synchronous replica could lose an acknowledged
+	// swap. A value that the session has set also outlasts a reload of the server's configuration.
+	// A stricter isolation level would fail a swap that has lost a race, in place of reporting a mismatch.
+	// A session pooler refuses both settings as startup parameters.
 	sessionSetup = `
 		DO $$ BEGIN
 			IF current_setting('fsync') = 'off' THEN RAISE 'the server has fsync = off'; END IF;
@@ -34,7 +38,9 @@ const (
 				CREATE TABLE IF NOT EXISTS marrow_halts (scope bytea PRIMARY KEY, record bytea NOT NULL);
 			END IF;
 		END $$;
-		SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'`
+		SET default_transaction_isolation = 'read committed';
+		SELECT set_config('synchronous_commit',
+			CASE current_setting('synchronous_commit') WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, false)`
 
 	// A retry after a lost response finds its own swap_id. Another process with the same digests does not.
 	insertDigest = `INSERT INTO marrow_digests AS stored VALUES ($1, $2, $3, $4) ON CONFLICT (scope, incarnation)
@@ -42,6 +48,7 @@ const (
 	updateDigest = `UPDATE marrow_digests SET digest = $3, swap_id = $4
 		WHERE scope = $1 AND incarnation = $2 AND (digest = $5 OR swap_id = $4)`
 	deleteDigest = `DELETE FROM marrow_digests WHERE scope = $1 AND incarnation = $2 AND digest = $3`
+	deleteOthers = `DELETE FROM marrow_digests WHERE scope = $1 AND incarnation NOT IN ($2, $3)`
 	selectDigest = `SELECT digest FROM marrow_digests WHERE scope = $1 AND incarnation = $2`
 	selectHalt   = `SELECT record FROM marrow_halts WHERE scope = $1`
 	upsertHalt   = `INSERT INTO marrow_halts VALUES ($1, $2) ON CONFLICT (scope) DO UPDATE SET record = excluded.record`
@@ -57,6 +64,8 @@ type postgreSQLStore struct {
 	connection   *pgconn.PgConn
 	// hasFailed ends the retries until the next success, so that a server which is down delays only one call.
 	hasFailed bool
+	// silentHostCount counts the calls that have timed out. Each makes the next connection begin one host later.
+	silentHostCount int
 }
 
 // NewPostgreSQL returns the store of scope in the database at url, which has no password. It makes no request.
@@ -79,14 +88,28 @@ func (s *postgreSQLStore) openConnection(ctx context.Context) error {
 		config.Password = password
 	}
 	config.RuntimeParams["application_name"] = "marrow"
-	// A stricter level would fail a swap that has lost a race, in place of reporting a mismatch.
-	config.RuntimeParams["default_transaction_isolation"] = "read committed"
+	rotateHosts(config, s.silentHostCount)
 	// A replica can be behind its primary.
 	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	if s.connection, err = pgconn.ConnectConfig(ctx, config); err != nil {
 		return err
 	}
 	return s.connection.Exec(ctx, sessionSetup).Close()
+}
+
+// rotateHosts moves the first host of config to the end, count times. A host can have one attempt with TLS and one without.
+func rotateHosts(config *pgconn.Config, count int) {
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	attempts, hostStarts := slices.Insert(config.Fallbacks, 0, first), []int{0}
+	for index, attempt := range attempts[1:] {
+		if attempt.Host != attempts[index].Host || attempt.Port != attempts[index].Port {
+			hostStarts = append(hostStarts, index+1)
+		}
+	}
+	start := hostStarts[count%len(hostStarts)]
+	attempts = slices.Concat(attempts[start:], attempts[:start])
+	config.Host, config.Port, config.TLSConfig = attempts[0].Host, attempts[0].Port, attempts[0].TLSConfig
+	config.Fallbacks = attempts[1:]
 }
 
 func (s *postgreSQLStore) close() {
@@ -113,6 +136,9 @@ func (s *postgreSQLStore) executeStatement(ctx context.Context, sql string, valu
 		if result.Err == nil {
 			s.hasFailed = false
 			return result, nil
+		}
+		if ctx.Err() != nil {
+			s.silentHostCount++
 		}
 		if s.close(); firstFailureAt.IsZero() {
 			firstFailureAt = time.Now()
@@ -180,6 +206,20 @@ func (s *postgreSQLStore) swapDigest(
 		return signer.ErrDigestMismatch
 	}
 	return err
+}
+
+func (s *postgreSQLStore) revokeEntries(ctx context.Context, kept types.IncarnationID) error {
+	_, err := s.executeStatement(ctx, deleteOthers, kept[:], idEntry[:])
+	return err
+}
+
+func (s *postgreSQLStore) getAddress() string {
+	address, err := url.Parse(s.url)
+	if err != nil {
+		return "PostgreSQL"
+	}
+	address.User = nil
+	return address.String()
 }
 
 func (s *postgreSQLStore) loadHalt(ctx context.Context) ([]byte, error) {

@@ -1,6 +1,7 @@
 package digeststore
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -33,6 +34,56 @@ func TestSwapSurvivesACrashOfAServerWithAsynchronousCommits(t *testing.T) {
 	server.Start()
 	// The store has not noticed that its connection is closed.
 	requireSwap(t, store, firstID, types.Hash{2}, types.Hash{3}, nil)
+}
+
+// querySetting returns the value in the session of store.
+func querySetting(store *Store, name string) string {
+	const query = "SELECT current_setting($2) WHERE $1::bytea IS NOT NULL"
+	return string(testnet.Must(store.backend.(*postgreSQLStore).executeStatement(context.Background(), query, []byte(name))).Rows[0][0])
+}
+
+func TestSessionWaitsForTheSynchronousReplica(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.StartServer(t)
+	for setting, expected := range map[string]string{"local": "on", "remote_write": "on", "on": "on", "remote_apply": "remote_apply"} {
+		testnet.Must(0, server.Execute("ALTER ROLE CURRENT_USER SET synchronous_commit = '"+setting+"'"))
+		if actual := querySetting(connectStore(t, server.URL, 0), "synchronous_commit"); actual != expected {
+			t.Errorf("with the default %s, synchronous_commit is %s, expected %s", setting, actual, expected)
+		}
+	}
+}
+
+// A reload changes only what the session has not set, and a session pooler refuses startup parameters.
+func TestSessionSetsItsOwnSettings(t *testing.T) {
+	t.Parallel()
+	store := connectStore(t, postgrestest.StartServer(t).URL, 0)
+	const query = "SELECT name FROM pg_settings WHERE source = 'session' AND $1::bytea IS NOT NULL ORDER BY name"
+	rows := testnet.Must(store.backend.(*postgreSQLStore).executeStatement(t.Context(), query)).Rows
+	if names := fmt.Sprintf("%s", rows); !strings.Contains(names, "default_transaction_isolation") || !strings.Contains(names, "synchronous_commit") {
+		t.Errorf("the session has set %s, expected default_transaction_isolation and synchronous_commit", names)
+	}
+}
+
+func TestCheckWriteFailsOnAServerThatOnlyReads(t *testing.T) {
+	t.Parallel()
+	server := postgrestest.StartServer(t)
+	store := connectStore(t, server.URL, 0)
+	store.timeout = time.Minute
+	testnet.Must(0, store.CheckWrite())
+	testnet.Must(0, server.Execute("ALTER TABLE marrow_digests ADD CONSTRAINT no_writes CHECK (false) NOT VALID"))
+	requireDigest(t, store, firstID, noDigest)
+	requireError(t, store.CheckWrite(), "no_writes")
+}
+
+func TestSilentFirstHostIsSkippedAfterATimeout(t *testing.T) {
+	t.Parallel()
+	server, silent := postgrestest.StartServer(t), testnet.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer silent.Close()
+	store := connectStore(t, strings.Replace(server.URL, server.Address, silent.Addr().String()+","+server.Address, 1), 0)
+	store.timeout = 300 * time.Millisecond
+	requireError(t, store.CheckWrite(), "has not answered")
+	store.timeout = time.Minute
+	testnet.Must(0, store.CheckWrite())
 }
 
 func TestServerThatIsDownDelaysOnlyOneCall(t *testing.T) {

@@ -2,9 +2,14 @@ package digeststore
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
 )
 
@@ -14,10 +19,20 @@ const Timeout = 3 * time.Second
 // timeoutTickCount divides Timeout, so that a pause of the whole process counts as one tick.
 const timeoutTickCount = 30
 
+// idBytes is the length of signer.StoreName.ID, before its hexadecimal encoding.
+const idBytes = 8
+
+// idEntry is the ID of no incarnation. Its digest is the random ID of a persistent store, which thus needs no further table.
+var idEntry types.IncarnationID
+
 // backend is one kind of store. It serves one call at a time.
 type backend interface {
 	loadDigest(ctx context.Context, incarnation types.IncarnationID) (types.Hash, error)
 	swapDigest(ctx context.Context, incarnation types.IncarnationID, expected, next types.Hash) error
+	// revokeEntries keeps the entry of idEntry too.
+	revokeEntries(ctx context.Context, kept types.IncarnationID) error
+	// getAddress returns signer.StoreName.Address.
+	getAddress() string
 	loadHalt(ctx context.Context) ([]byte, error)
 	storeHalt(ctx context.Context, record []byte) error
 	close()
@@ -29,6 +44,8 @@ type Store struct {
 	// permit holds a value while a call of the backend runs. It is nil for tmpfs, which cannot hang.
 	permit  chan struct{}
 	timeout time.Duration
+	// outage, unless nil, is the result of every call.
+	outage atomic.Pointer[error]
 }
 
 func newPersistent(b backend) *Store {
@@ -39,6 +56,9 @@ func newPersistent(b backend) *Store {
 func callBackend[T any](s *Store, call func(context.Context) (T, error)) (zero T, _ error) {
 	if !s.IsPersistent() {
 		return call(context.Background())
+	}
+	if err := s.outage.Load(); err != nil {
+		return zero, *err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
@@ -65,6 +85,12 @@ func callBackend[T any](s *Store, call func(context.Context) (T, error)) (zero T
 	return zero, fmt.Errorf("the digest store has not answered within %v", s.timeout)
 }
 
+// FailCalls makes each call of a persistent store return err at once, until the caller calls resume.
+func (s *Store) FailCalls(err error) (resume func()) {
+	s.outage.Store(&err)
+	return func() { s.outage.Store(nil) }
+}
+
 // IsPersistent implements signer.DigestStore.
 func (s *Store) IsPersistent() bool { return s.permit != nil }
 
@@ -78,6 +104,45 @@ func (s *Store) SwapDigest(incarnation types.IncarnationID, expected, next types
 	return s.writeBackend(
 		func(ctx context.Context) error { return s.backend.swapDigest(ctx, incarnation, expected, next) },
 	)
+}
+
+// loadID returns the digest of idEntry, and creates that if it is missing.
+func (s *Store) loadID() (types.Hash, error) {
+	id, err := s.LoadDigest(idEntry)
+	if err != nil || id != (types.Hash{}) {
+		return id, err
+	}
+	rand.Read(id[:])
+	if err = s.SwapDigest(idEntry, types.Hash{}, id); !errors.Is(err, signer.ErrDigestMismatch) {
+		return id, err
+	}
+	if id, err = s.LoadDigest(idEntry); err == nil && id == (types.Hash{}) {
+		err = errors.New("another process is creating the ID of the digest store")
+	}
+	return id, err
+}
+
+// Identify implements signer.DigestStore.
+func (s *Store) Identify() (signer.StoreName, error) {
+	id, err := s.loadID()
+	return signer.StoreName{ID: hex.EncodeToString(id[:idBytes]), Address: s.backend.getAddress()}, err
+}
+
+// CheckWrite implements signer.DigestStore. A mismatch means that another host of the key is writing too.
+func (s *Store) CheckWrite() error {
+	id, err := s.loadID()
+	if err != nil {
+		return err
+	}
+	if err := s.SwapDigest(idEntry, id, id); !errors.Is(err, signer.ErrDigestMismatch) {
+		return err
+	}
+	return nil
+}
+
+// RevokeEntries implements signer.DigestStore.
+func (s *Store) RevokeEntries(_ signer.StoreName, kept types.IncarnationID) error {
+	return s.writeBackend(func(ctx context.Context) error { return s.backend.revokeEntries(ctx, kept) })
 }
 
 // LoadHalt implements signer.DigestStore. A damaged record is empty, and not nil.

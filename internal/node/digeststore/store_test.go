@@ -38,7 +38,7 @@ var storeKinds = map[string]func(testing.TB) openStore{
 		}
 		t.Cleanup(func() { os.RemoveAll(directory) })
 		return func(scope byte) signer.DigestStore {
-			return NewVolatile(filepath.Join(directory, types.Hash{scope}.String()))
+			return NewVolatile(filepath.Join(directory, types.Hash{scope}.String()), func() error { return nil })
 		}
 	},
 	"directory": func(t testing.TB) openStore {
@@ -82,6 +82,7 @@ func TestStoresKeepTheContract(t *testing.T) {
 			}
 			t.Run("one winner", func(t *testing.T) { checkConcurrentSwaps(t, open) })
 			t.Run("swaps", func(t *testing.T) { checkSwaps(t, open) })
+			t.Run("revocation", func(t *testing.T) { checkRevocation(t, open) })
 			t.Run("halt", func(t *testing.T) { checkHalt(t, open) })
 		})
 	}
@@ -140,6 +141,55 @@ func checkConcurrentSwaps(t *testing.T, open openStore) {
 	}
 }
 
+func checkRevocation(t *testing.T, open openStore) {
+	store, otherScope, digest := open(6), open(7), types.Hash{1}
+	name := testnet.Must(store.Identify())
+	requireSwap(t, otherScope, firstID, noDigest, digest, nil)
+	requireSwap(t, store, firstID, noDigest, digest, nil)
+	testnet.Must(0, store.CheckWrite())
+	testnet.Must(0, store.RevokeEntries(name, firstID))
+	requireDigest(t, store, firstID, digest)
+	testnet.Must(0, store.RevokeEntries(name, secondID))
+	requireDigest(t, store, firstID, noDigest)
+	requireDigest(t, otherScope, firstID, digest)
+	if later := testnet.Must(open(6).Identify()); later != name || strings.Contains(name.Address, postgrestest.User) {
+		t.Errorf("the names are %+v and %+v, expected equal ones without a user", name, later)
+	}
+	if !store.IsPersistent() { // The home has moved within its machine.
+		testnet.Must(0, store.RevokeEntries(testnet.Must(otherScope.Identify()), firstID))
+		requireDigest(t, otherScope, firstID, noDigest)
+	}
+}
+
+func TestOtherDirectoryAtTheSamePathHasAnotherID(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "store")
+	store, ids := NewDirectory(directory, types.Hash{}), map[string]bool{}
+	for _, suffix := range []string{"-first", "-second"} {
+		testnet.Must(0, os.Mkdir(directory, 0o700))
+		ids[testnet.Must(store.Identify()).ID] = true
+		testnet.Must(0, os.Rename(directory, directory+suffix))
+	}
+	if len(ids) != 2 {
+		t.Errorf("the IDs are %v, expected 2", ids)
+	}
+}
+
+func TestVolatileStoreRecreatesItsDirectory(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "removed")
+	store := NewVolatile(filepath.Join(directory, "digest"), func() error { return os.MkdirAll(directory, 0o700) })
+	requireDigest(t, store, firstID, noDigest)
+	testnet.Must(0, store.CheckWrite())
+	requireSwap(t, store, firstID, noDigest, types.Hash{1}, nil)
+}
+
+func TestFailCallsEndsWithResume(t *testing.T) {
+	store := NewDirectory(t.TempDir(), types.Hash{})
+	resume := store.FailCalls(errors.New("an earlier timeout"))
+	requireError(t, store.CheckWrite(), "an earlier timeout")
+	resume()
+	testnet.Must(0, store.CheckWrite())
+}
+
 func checkHalt(t *testing.T, open openStore) {
 	for _, record := range [][]byte{[]byte("first"), bytes.Repeat([]byte{0, 0xff}, forkwatch.MaxHaltRecordBytes/2)} {
 		testnet.Must(0, open(4).StoreHalt(record))
@@ -157,6 +207,7 @@ func TestVolumeThatIsNotMountedIsAnError(t *testing.T) {
 	_, digestErr := store.LoadDigest(firstID)
 	_, haltErr := store.LoadHalt()
 	for _, err := range []error{
+		store.CheckWrite(), store.RevokeEntries(signer.StoreName{}, firstID),
 		digestErr, haltErr, store.StoreHalt([]byte{1}),
 		store.SwapDigest(firstID, noDigest, types.Hash{1}), store.SwapDigest(firstID, types.Hash{1}, types.Hash{2}),
 	} {

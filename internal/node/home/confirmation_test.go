@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -15,21 +16,34 @@ func TestConfirmationReportsTheAnswerOfTheNode(t *testing.T) {
 	const code = "0123abcd"
 	answerWith := func(plain, despiteRollback ConfirmationResult) func(*Home) {
 		return func(h *Home) {
-			h.ServeConfirmation(code, func(acceptsRollback bool) ConfirmationResult {
+			if request := h.ClaimConfirmation(code); request != nil {
 				time.Sleep(3 * confirmationPollInterval)
-				return map[bool]ConfirmationResult{false: plain, true: despiteRollback}[acceptsRollback]
-			})
+				request.SendAnswer(map[bool]ConfirmationResult{false: plain, true: despiteRollback}[request.AcceptsRollback], nil)
+			}
 		}
+	}
+	refuseWith := func(buildRefusal func(erasedStores []string) error) func(*Home) {
+		return func(h *Home) {
+			if request := h.ClaimConfirmation(code); request != nil {
+				request.SendAnswer(ConfirmationRefused, buildRefusal(request.ErasedStores))
+			}
+		}
+	}
+	describeErased := func(erasedStores []string) error { return fmt.Errorf("erased %q", erasedStores) }
+	listUnreachable := func([]string) error {
+		return &signer.UnreachableStoresError{Stores: []signer.StoreName{{ID: "c"}, {ID: "d"}}}
 	}
 	for name, test := range map[string]struct {
 		runNode         func(*Home)
 		acceptsRollback bool
 		expected        string
 	}{
-		"accepted":           {answerWith(ConfirmationAccepted, ConfirmationRefused), false, "<nil>"},
-		"rolled back":        {answerWith(ConfirmationRolledBack, ConfirmationAccepted), false, "--despite-rollback"},
-		"despite a rollback": {answerWith(ConfirmationRolledBack, ConfirmationAccepted), true, "<nil>"},
-		"refused":            {answerWith(ConfirmationRefused, ConfirmationAccepted), false, "its log has the reason"},
+		"accepted":              {answerWith(ConfirmationAccepted, ConfirmationRefused), false, "<nil>"},
+		"rolled back":           {answerWith(ConfirmationRolledBack, ConfirmationAccepted), false, "--despite-rollback"},
+		"despite a rollback":    {answerWith(ConfirmationRolledBack, ConfirmationAccepted), true, "<nil>"},
+		"refused":               {answerWith(ConfirmationRefused, ConfirmationAccepted), false, "its log has the reason"},
+		"refused with a reason": {refuseWith(describeErased), false, `nothing was confirmed: erased ["a" "b"]`},
+		"unreachable stores":    {refuseWith(listUnreachable), false, "add --erased-store c,d"},
 		// An overlapping run removes the request at its timeout.
 		"withdrawn": {func(h *Home) { _ = os.Remove(h.locateConfirmation(code)) }, false, "no node of home"},
 	} {
@@ -38,7 +52,7 @@ func TestConfirmationReportsTheAnswerOfTheNode(t *testing.T) {
 		testnet.Must(0, os.WriteFile(h.locateConfirmation(code)+string(ConfirmationAccepted), nil, 0o600))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		result := make(chan error, 1)
-		go func() { result <- h.ConfirmIntactDisk(ctx, code, test.acceptsRollback) }()
+		go func() { result <- h.ConfirmIntactDisk(ctx, code, test.acceptsRollback, "a", "b") }()
 		for ; len(result) == 0; time.Sleep(time.Millisecond) {
 			test.runNode(h)
 		}

@@ -31,8 +31,8 @@ var (
 	snapshotsDirectory = filepath.Join(blocksDirectory, "snapshots")
 
 	watermarksPath = filepath.Join(home.DataSubdirectory, replica.WatermarksFile)
-	// rollbackMarkerPath makes a node refuse a plain confirmation until it has registered again.
-	rollbackMarkerPath = watermarksPath + signer.RollbackMarkerSuffix
+	// restoreMarkerPaths make a node start a new incarnation, and refuse a plain confirmation until that is registered.
+	restoreMarkerPaths = signer.ListRestoreMarkers(watermarksPath)
 
 	// volumePaths are the directories that may be mount points or symbolic links. Parents precede their children.
 	volumePaths = []string{

@@ -244,13 +244,17 @@ func (r *restoration) stageFiles(ctx context.Context) error {
 	return r.stageLinks()
 }
 
-// stageRollbackMarker tells a validator of the restore, which an empty digest store could not.
+// stageRollbackMarker tells a validator of the restore, which a digest store may not show.
 func (r *restoration) stageRollbackMarker(ctx context.Context) error {
-	if !r.backup.hasPath(home.ValidatorKeyFile) || r.backup.hasPath(rollbackMarkerPath) {
-		return nil
+	for _, path := range restoreMarkerPaths {
+		if !r.backup.hasPath(home.ValidatorKeyFile) || r.backup.hasPath(path) {
+			continue
+		}
+		if _, err := writeFile(ctx, r.swap.locateStaged(path), strings.NewReader(""), new(progress)); err != nil {
+			return err
+		}
 	}
-	_, err := writeFile(ctx, r.swap.locateStaged(rollbackMarkerPath), strings.NewReader(""), new(progress))
-	return err
+	return nil
 }
 
 // stageLinks creates all directories before any link, so that nothing is written through a link.

@@ -27,7 +27,9 @@ func TestRestoreCreatesAHome(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "new", "home")
 	options := RestoreOptions{BackupDirectory: f.backupDirectory, HomeDirectory: directory}
 	result := testnet.Must(Restore(t.Context(), options))
-	f.writeFile(rollbackMarkerPath, "")
+	for _, path := range restoreMarkerPaths {
+		f.writeFile(path, "")
+	}
 	if !maps.Equal(readTree(directory), readTree(f.home.Directory)) ||
 		len(result.ReplacedDirectories)+len(result.Warnings) > 0 {
 		t.Errorf("the result is %+v, expected an equal home, no replaced directory and no warning", result)
@@ -179,7 +181,9 @@ func TestRefusedRestoreChangesNoFile(t *testing.T) {
 // A crash can leave staged files, and a home without config.toml.
 func TestInterruptedRestoreCanBeRepeated(t *testing.T) {
 	f := newFixture(t)
-	f.writeFile(rollbackMarkerPath, "")
+	for _, path := range restoreMarkerPaths {
+		f.writeFile(path, "")
+	}
 	expected := readTree(f.home.Directory)
 	f.createBackup()
 	f.writeFile(filepath.Join(stagingName, home.ConfigFile), "partial")

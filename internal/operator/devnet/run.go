@@ -18,6 +18,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -150,7 +151,7 @@ func (s *supervisor) demonstrateTransfer(ctx context.Context) error {
 // confirmDisks acts as `marrow confirm-intact` on each node that offers it. The supervisor runs every node of the
 // network, so no other host exists, and whatever their disks have is the latest state.
 func (s *supervisor) confirmDisks(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second+s.Genesis.SlotDuration())
+	ctx, cancel := context.WithTimeout(ctx, time.Second+2*s.Genesis.SlotDuration())
 	defer cancel()
 	var confirmations sync.WaitGroup
 	var confirmedCount atomic.Int64
@@ -161,7 +162,14 @@ func (s *supervisor) confirmDisks(ctx context.Context) {
 				return
 			}
 			h, match := &home.Home{Directory: s.ResolvePath(node.Home)}, confirmationCodePattern.FindStringSubmatch(status.WaitingReason)
-			if match != nil && h.ConfirmIntactDisk(ctx, match[1], true) == nil {
+			if match == nil {
+				return
+			}
+			err = h.ConfirmIntactDisk(ctx, match[1], true)
+			if unreachable, isUnreachable := errors.AsType[*signer.UnreachableStoresError](err); isUnreachable {
+				err = h.ConfirmIntactDisk(ctx, match[1], true, unreachable.ListIDs()...)
+			}
+			if err == nil {
 				confirmedCount.Add(1)
 			}
 		})

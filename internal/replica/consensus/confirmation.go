@@ -14,25 +14,48 @@ import (
 // ErrRolledBack reports a confirmation of a disk that is known not to be intact.
 var ErrRolledBack = errors.New("the node has lacked blocks or signatures that it had stored earlier, so its disk is not intact")
 
-// ConfirmIntactDisk records an operator's statement that the disk has everything that the key has signed, and that
-// no other host of the key can resume (rule 14). If the process knows of a rollback, it needs acceptsRollback.
-func (e *Engine) ConfirmIntactDisk(acceptsRollback bool) error {
-	if err := e.checkConfirmable(); err != nil {
-		return err
+// Confirmation has the options of an operator's statement that the disk has everything that the key
+// has signed, and that no other host of the key can resume (rule 14).
+type Confirmation struct {
+	// AcceptsRollback is required if the process knows of a rollback.
+	AcceptsRollback bool
+	// ErasedStores must have each ID of a signer.UnreachableStoresError.
+	ErasedStores []string
+}
+
+// ConfirmIntactDisk calls done with nil once the confirmation is durable, or with the reason why it has no effect.
+// A process that halts meanwhile does not call it.
+func (e *Engine) ConfirmIntactDisk(confirmation Confirmation, done func(error)) {
+	err := e.checkConfirmable()
+	if err == nil && e.isRolledBack() && !confirmation.AcceptsRollback {
+		err = ErrRolledBack
 	}
-	if e.isRolledBack() && !acceptsRollback {
-		return ErrRolledBack
+	if err != nil {
+		done(err)
+		return
 	}
-	e.ctx.Logger.Warn("the operator has confirmed the disk", "height", e.status.GetHeight(), "rolled_back", e.isRolledBack())
-	if e.isFenced() {
-		e.incarnation.changeIdentity(func(fence *signer.Fence) {
-			fence.Confirmed, fence.ConfirmedEntries = e.signerState.ID, e.listConfirmableEntries()
-		})
-	} else {
+	isRolledBack := e.isRolledBack()
+	finish := func(refusal error) {
+		if refusal == nil {
+			e.ctx.Logger.Warn("the operator has confirmed the disk", "height", e.status.GetHeight(),
+				"rolled_back", isRolledBack, "erased_stores", confirmation.ErasedStores)
+		}
+		e.trigger.RunSoon()
+		done(refusal)
+	}
+	if !e.isFenced() {
 		e.version4.Confirm()
+		finish(nil)
+		return
 	}
-	e.trigger.RunSoon()
-	return nil
+	fence := e.buildFence()
+	fence.Confirmed, fence.ConfirmedEntries = e.signerState.ID, e.listConfirmableEntries()
+	fence.ErasedStores = confirmation.ErasedStores
+	e.incarnation.changeCount++
+	e.durable.storeAndSign(signer.Request{Fence: fence}, func(response signer.Response, _ *protocol.Status) {
+		e.incarnation.changeCount--
+		finish(response.Refusal)
+	})
 }
 
 func (e *Engine) isRolledBack() bool { return e.durable.isRolledBack || e.signerState.IsRolledBack }
@@ -48,7 +71,7 @@ func (e *Engine) checkConfirmable() error {
 	case e.signerState.StoreErr != nil:
 		// The store may have the digest of an earlier incarnation, which a restore would resume beside this one.
 		return fmt.Errorf("the node's digest store must answer, or be removed from its configuration: %w", e.signerState.StoreErr)
-	case e.isFenced() && role == peers.RoleSyncing:
+	case e.isFenced() && (role == peers.RoleSyncing || e.signerState.ID.IsZero()):
 		return errors.New("the node has not caught up with a quorum")
 	}
 	return nil

@@ -5,14 +5,16 @@ import (
 
 	"marlowe.example/marrow/internal/base/backoff"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 )
 
-// storeMonitor returns the signer to its best digest store once that answers.
+// storeMonitor moves the signer out of a digest store that fails while it is idle, and back once the store takes writes.
 type storeMonitor struct {
 	*incarnation
 	isFailed, isPinging bool
-	// Each return costs a registration, so a store that keeps failing waits for a growing retryDelay.
+	// Each return costs a registration, so a store that keeps failing waits for a growing retryDelay,
+	// unless the network may be waiting for the suspended incarnation.
 	attemptedAt, retryDelay time.Duration
 }
 
@@ -22,15 +24,30 @@ func (m *storeMonitor) handleTick() {
 	if isFailed := storeErr != nil; isFailed != m.isFailed {
 		m.recordChange(storeErr)
 	}
-	if !m.isFailed || m.isPinging || m.changeCount > 0 || now < m.attemptedAt+m.retryDelay {
-		return
+	switch role := m.Peers.Role(); {
+	case m.isPinging || m.changeCount > 0:
+	case m.isFailed && (now >= m.attemptedAt+m.retryDelay || m.mayLackPermit()):
+		m.pingStore(func(err error) {
+			if err == nil {
+				m.changeIdentity(func(fence *signer.Fence) { fence.ReturnsToStore = true })
+				m.recordAttempt()
+			}
+		})
+	case m.signerState.IsPersistent && (role == peers.RoleStandby || role == peers.RoleRecovering):
+		// Such a process may make no swap until it is needed, and would then register an incarnation that it loses.
+		m.pingStore(func(err error) {
+			if err != nil && !m.IsRegistered() {
+				m.changeIdentity(func(fence *signer.Fence) { fence.StoreErr = err })
+			}
+		})
 	}
+}
+
+func (m *storeMonitor) pingStore(done func(error)) {
 	m.isPinging = true
 	m.ctx.RunChecked(loop.LaneDigestStore, m.Signer.PingStore, func(err error) {
-		if m.isPinging = false; err == nil {
-			m.changeIdentity(func(fence *signer.Fence) { fence.ReturnsToStore = true })
-			m.recordAttempt()
-		}
+		m.isPinging = false
+		done(err)
 	})
 }
 

@@ -56,12 +56,16 @@ type Fence struct {
 	ConfirmedEntries []types.IncarnationID
 	// Confirmed, unless zero, is the only incarnation that ConfirmedEntries apply to.
 	Confirmed types.IncarnationID
+	// ErasedStores are the IDs of the stores that the operator, who has confirmed the incarnation, states to be erased.
+	ErasedStores []string
 	// SwapsDigest asks for a swap even if the watermarks are unchanged.
 	SwapsDigest bool
 	// EndsIncarnation asks for a new ID.
 	EndsIncarnation bool
 	// ReturnsToStore asks for an attempt to use the best configured store again.
 	ReturnsToStore bool
+	// StoreErr, unless nil, is a failure of PingStore. The signer leaves the store without a further call.
+	StoreErr error
 }
 
 // State describes a signer after a request.
@@ -136,10 +140,13 @@ func (s *Signer) applyFence(fence *Fence) error {
 	if fence.SwapsDigest {
 		s.savedFenced = nil
 	}
+	if fence.StoreErr != nil && own.location == locationPersistent {
+		s.abandonIncarnation(fence.StoreErr, locationVolatile)
+	}
 	if fence.ReturnsToStore {
 		s.storeErr = s.returnToStore(fence.Entry)
 	}
-	if fence.ConfirmedEntries != nil && (fence.Confirmed.IsZero() || fence.Confirmed == own.ID) {
+	if fence.ConfirmedEntries != nil {
 		own.ConfirmedEntries = fence.ConfirmedEntries
 	}
 	// The entries are in the order of their blocks, and one that the registry has passed confirms nothing.
@@ -162,7 +169,7 @@ func (s *Signer) GetState() State {
 func (s *Signer) buildState() State {
 	own := &s.record.incarnation
 	state := State{Identity: own.Identity, IsPersistent: own.location == locationPersistent, IsRolledBack: s.isRolledBack}
-	if !own.ID.IsZero() && own.location < s.findBestLocation(locationPersistent) {
+	if !own.ID.IsZero() && !s.usesBestStore() {
 		if state.StoreErr = s.storeErr; state.StoreErr == nil {
 			state.StoreErr = errors.New("the incarnation has not moved to the store yet")
 		}

@@ -1,7 +1,10 @@
 package signer
 
 import (
+	"cmp"
+	"crypto/rand"
 	"errors"
+	"maps"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,6 +21,9 @@ type memoryStore struct {
 	isDown, losesReplies bool
 	swapCount            int
 	beforeSwap           func()
+	// id is set by the first Identify. failureCount calls fail before isDown applies.
+	id           string
+	failureCount int
 }
 
 var errStoreDown = errors.New("the store is down")
@@ -27,10 +33,28 @@ func newMemoryStore() *memoryStore {
 }
 
 func (m *memoryStore) LoadDigest(id types.IncarnationID) (types.Hash, error) {
-	if m.isDown {
-		return types.Hash{}, errStoreDown
+	if err := m.CheckWrite(); err != nil {
+		return types.Hash{}, err
 	}
 	return m.digests[id], nil
+}
+
+func (m *memoryStore) CheckWrite() error {
+	if m.failureCount--; m.isDown || m.failureCount >= 0 {
+		return errStoreDown
+	}
+	return nil
+}
+
+func (m *memoryStore) Identify() (StoreName, error) {
+	m.id = cmp.Or(m.id, rand.Text())
+	return StoreName{ID: m.id}, m.CheckWrite()
+}
+
+func (m *memoryStore) RevokeEntries(_ StoreName, kept types.IncarnationID) error {
+	err := m.CheckWrite()
+	maps.DeleteFunc(m.digests, func(id types.IncarnationID, _ types.Hash) bool { return err == nil && id != kept })
+	return err
 }
 
 func (m *memoryStore) SwapDigest(id types.IncarnationID, expected, next types.Hash) error {
@@ -78,7 +102,7 @@ func (h *host) restart() Stored {
 }
 
 func (h *host) reboot() {
-	h.volatile = newMemoryStore()
+	clear(h.volatile.digests)
 	h.restart()
 }
 

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -30,6 +31,12 @@ func (s *Signer) findBestLocation(limit location) location {
 	return limit
 }
 
+// usesBestStore is false also while the signer has not dealt with a suspended incarnation.
+func (s *Signer) usesBestStore() bool {
+	best := s.findBestLocation(locationPersistent)
+	return s.record.incarnation.location >= best && (s.record.suspended == nil || best == locationMemory)
+}
+
 // drawDigest returns a value that differs from that of every other record, even one with the same watermarks.
 func (s *Signer) drawDigest() types.Hash {
 	var nonce types.Hash
@@ -41,6 +48,9 @@ func (s *Signer) drawDigest() types.Hash {
 
 // createIncarnation draws a new ID, in the best store up to limit that answers. It keeps the watermarks.
 func (s *Signer) createIncarnation(limit location) {
+	if s.record.suspended != nil {
+		limit = min(limit, locationVolatile) // A signer in its best store would never return to the suspended incarnation.
+	}
 	id, own := s.drawDigest(), &s.record.incarnation
 	*own = incarnation{
 		Identity: Identity{ID: types.IncarnationID(id[:]), IsMarkedStandby: own.IsMarkedStandby}, digest: s.drawDigest(),
@@ -53,7 +63,10 @@ func (s *Signer) createIncarnation(limit location) {
 func (s *Signer) claimEntry(limit location) bool {
 	own := &s.record.incarnation
 	for own.location = s.findBestLocation(limit); own.location > locationMemory; {
-		err := s.findStore(own.location).SwapDigest(own.ID, types.Hash{}, own.digest)
+		err := s.listStore(own.location, s.stores.recordCreation)
+		if err == nil {
+			err = s.findStore(own.location).SwapDigest(own.ID, types.Hash{}, own.digest)
+		}
 		if errors.Is(err, ErrDigestMismatch) {
 			_, err = s.matchEntry(own)
 		}
@@ -64,6 +77,15 @@ func (s *Signer) claimEntry(limit location) bool {
 		own.location = s.findBestLocation(own.location - 1)
 	}
 	return true
+}
+
+// listStore passes the name of the store at a location to a method of storeList.
+func (s *Signer) listStore(at location, record func(location, StoreName)) error {
+	name, err := s.findStore(at).Identify()
+	if err == nil {
+		record(at, name)
+	}
+	return err
 }
 
 func (s *Signer) recordStoreFailure(err error) {
@@ -112,23 +134,60 @@ func (s *Signer) completeSwap(from *incarnation) error {
 	return err
 }
 
-// resumeIncarnation runs at the start, and reports whether a store shows the record to be outdated.
-func (s *Signer) resumeIncarnation() (isOutdated bool) {
+// resumeEntry succeeds if the signer may continue from. Every mismatch is a rollback, however late the store shows it.
+func (s *Signer) resumeEntry(from *incarnation) error {
+	err := s.completeSwap(from)
+	if err == nil {
+		return s.listStore(from.location, s.stores.recordResumption)
+	}
+	if errors.Is(err, ErrDigestMismatch) {
+		return cmp.Or(s.recordOutdatedDigest(from.digest), err)
+	}
+	return err
+}
+
+// resumeRecord runs at the start. Its result is Stored.IsCurrent.
+func (s *Signer) resumeRecord(isDamaged bool) (isCurrent bool, err error) {
+	if err := s.loadStoreList(); err != nil {
+		return false, err
+	}
+	own, isRestored := &s.record.incarnation, IsRestored(s.config.FS, s.config.Path)
+	if own.ID.IsZero() {
+		isCurrent, err = s.checkVersion4Digest(isDamaged)
+	} else if err = s.loadRollback(s.isKnownToBeOutdated(own.digest)); err == nil {
+		if isRestored {
+			own.location, s.record.suspended = locationMemory, nil
+		}
+		if err = s.resumeIncarnation(); err == nil {
+			err = s.saveRecord()
+		}
+	}
+	if err == nil && isRestored {
+		err = s.removeMarker(restoreMarkerSuffix)
+	}
+	return isCurrent, err
+}
+
+// resumeIncarnation continues the own incarnation or the suspended one, or else creates one.
+func (s *Signer) resumeIncarnation() error {
 	own := &s.record.incarnation
 	if own.location == locationUnclaimed {
-		if isOutdated = !s.claimEntry(locationPersistent); isOutdated {
-			s.createIncarnation(locationPersistent)
+		if s.claimEntry(locationPersistent) {
+			return nil
 		}
-		return isOutdated
+		err := s.loadRollback(true)
+		s.createIncarnation(locationPersistent)
+		return err
 	}
-	err := s.completeSwap(own)
-	if err == nil {
-		return false
+	if err := s.resumeEntry(own); err != nil {
+		if suspendedErr := s.resumeSuspended(); suspendedErr != nil {
+			if !isEntryLost(suspendedErr) {
+				s.recordStoreFailure(suspendedErr)
+			}
+			s.abandonIncarnation(err, locationPersistent)
+		}
 	}
-	if s.resumeSuspended() != nil {
-		s.abandonIncarnation(err, locationPersistent)
-	}
-	return errors.Is(err, ErrDigestMismatch)
+	return nil
 }
 
 // abandonIncarnation replaces the incarnation after err of its store, with one up to limit. If the
@@ -150,7 +209,7 @@ func (s *Signer) resumeSuspended() error {
 	if suspended == nil {
 		return errNoEntry
 	}
-	err := s.completeSwap(suspended)
+	err := s.resumeEntry(suspended)
 	if err == nil {
 		suspended.IsMarkedStandby = s.record.incarnation.IsMarkedStandby
 		s.record.incarnation = *suspended
@@ -164,7 +223,7 @@ func (s *Signer) resumeSuspended() error {
 // returnToStore resumes the suspended incarnation, or else moves the present one to the best store.
 func (s *Signer) returnToStore(entry types.IncarnationID) error {
 	own, best := &s.record.incarnation, s.findBestLocation(locationPersistent)
-	if own.location == best {
+	if s.usesBestStore() {
 		return nil
 	}
 	if ended := *own; !own.IsRegistered(entry) {
@@ -176,6 +235,12 @@ func (s *Signer) returnToStore(entry types.IncarnationID) error {
 			return err
 		}
 	}
+	if s.record.suspended = nil; own.location == best {
+		return nil
+	}
+	if err := s.listStore(best, s.stores.recordCreation); err != nil {
+		return err
+	}
 	// An earlier attempt may have left an entry. Replacing it with a digest that no record has is always safe.
 	store, digest := s.findStore(best), s.drawDigest()
 	found, err := store.LoadDigest(own.ID)
@@ -185,16 +250,6 @@ func (s *Signer) returnToStore(entry types.IncarnationID) error {
 	if err != nil {
 		return err
 	}
-	if suspended := s.record.suspended; suspended != nil {
-		// A restored record could resume it while this incarnation is confirmed.
-		if found, err = s.matchEntry(suspended); err == nil {
-			err = s.findStore(suspended.location).SwapDigest(suspended.ID, found, types.Hash{})
-		}
-		if err != nil && !isEntryLost(err) {
-			return err
-		}
-		s.record.suspended = nil
-	}
 	if s.deleteEntry(own) {
 		own.location, own.digest = best, digest
 	} else {
@@ -203,16 +258,27 @@ func (s *Signer) returnToStore(entry types.IncarnationID) error {
 	return nil
 }
 
+// recordRegistration follows each request in which the registry has the own ID. No block can register an earlier one.
+func (s *Signer) recordRegistration() error {
+	if s.record.suspended != nil {
+		s.record.suspended = nil
+		if err := s.writeRecord(); err != nil {
+			return err
+		}
+	}
+	s.stores.dropEarlierStores(s.record.incarnation.location)
+	return s.saveStoreList()
+}
+
 // deleteEntry reports whether no copy of ended can resume.
 func (s *Signer) deleteEntry(ended *incarnation) bool {
 	store := s.findStore(ended.location)
 	return store == nil || store.SwapDigest(ended.ID, ended.digest, types.Hash{}) == nil
 }
 
-// PingStore reports whether the best configured store answers. It can block, and does not delay signatures.
+// PingStore reports whether the best configured store completes a write. It can block, and does not delay signatures.
 func (s *Signer) PingStore() error {
-	_, err := s.findStore(s.findBestLocation(locationPersistent)).LoadDigest(types.IncarnationID{})
-	return err
+	return s.findStore(s.findBestLocation(locationPersistent)).CheckWrite()
 }
 
 // saveFencedRecord stores the record, and then replaces its digest in the store (rule 11). If that
@@ -224,6 +290,9 @@ func (s *Signer) saveFencedRecord() error {
 		needsSwap := store != nil && !bytes.Equal(fenced, s.savedFenced)
 		if needsSwap {
 			own.previousDigest, own.digest = own.digest, s.drawDigest()
+		}
+		if err := s.saveStoreList(); err != nil {
+			return err
 		}
 		if err := s.writeRecord(); err != nil || !needsSwap {
 			return err

@@ -6,19 +6,37 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/types"
 )
 
-// RollbackMarkerSuffix is appended to Config.Path to name the empty file that
-// exists from the detection of a rollback until the signer is active.
-const RollbackMarkerSuffix = "-rolled-back"
+// These suffixes are appended to Config.Path to name empty files.
+const (
+	// RollbackMarkerSuffix names the file that exists from the detection of a rollback until the signer is active.
+	RollbackMarkerSuffix = "-rolled-back"
+	// restoreMarkerSuffix names the file that exists from `marrow restore` until the record has a new incarnation.
+	restoreMarkerSuffix = "-restored"
+)
+
+// ListRestoreMarkers returns the empty files that a restore must create beside the watermarks at path.
+// The next start then resumes no incarnation of the record, and the signer knows of the rollback.
+func ListRestoreMarkers(path string) []string {
+	return []string{path + RollbackMarkerSuffix, path + restoreMarkerSuffix}
+}
+
+// IsRestored reports whether no signer has opened the watermarks at path since a restore.
+func IsRestored(fs vfs.FS, path string) bool {
+	_, err := fs.Stat(path + restoreMarkerSuffix)
+	return err == nil
+}
 
 // loadRollback sets isRolledBack if this start or an earlier one has detected a rollback. The marker
-// survives a reboot. A copy on tmpfs, or in version 4 a digest that matches no record, survives a further restore.
+// survives a reboot. In version 4, a digest that matches no record survives a further restore.
 func (s *Signer) loadRollback(isDetected bool) error {
 	path := s.config.Path + RollbackMarkerSuffix
 	_, err := s.config.FS.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if !isDetected && !s.hasVolatileMarker() {
+		if !isDetected {
 			return nil
 		}
 		err = s.createRollbackMarker(path)
@@ -27,7 +45,6 @@ func (s *Signer) loadRollback(isDetected bool) error {
 		return fmt.Errorf("store the rollback marker: %w", err)
 	}
 	if s.isRolledBack = true; !s.record.incarnation.ID.IsZero() {
-		s.setVolatileMarker(true)
 		return nil
 	}
 	if invalidRecord := []byte(RollbackMarkerSuffix); s.config.Digest.write(invalidRecord, invalidRecord) {
@@ -44,26 +61,21 @@ func (s *Signer) RecordRollback() error {
 	return s.loadRollback(true)
 }
 
-func (s *Signer) hasVolatileMarker() bool {
-	if s.config.Digest.FS == nil {
-		return false
-	}
-	_, err := s.config.Digest.FS.Stat(s.config.Digest.Path + RollbackMarkerSuffix)
-	return err == nil
+// locateOutdatedDigest returns the file on tmpfs that names the last record which a store has contradicted. A new
+// incarnation replaces the entry of a volatile store, which then cannot show a second restore of the same snapshot.
+func (s *Signer) locateOutdatedDigest() Digest {
+	return Digest{FS: s.config.Digest.FS, Path: s.config.Digest.Path + RollbackMarkerSuffix}
 }
 
-// setVolatileMarker ignores errors, because the marker only guards against a false confirmation.
-func (s *Signer) setVolatileMarker(isSet bool) {
-	tmpfs, path := s.config.Digest.FS, s.config.Digest.Path+RollbackMarkerSuffix
-	switch {
-	case tmpfs == nil:
-	case !isSet:
-		_ = tmpfs.Remove(path)
-	default:
-		if file, err := tmpfs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
-			_ = file.Close()
-		}
-	}
+// recordOutdatedDigest records a rollback. It ignores errors of tmpfs, whose file only guards against a false confirmation.
+func (s *Signer) recordOutdatedDigest(digest types.Hash) error {
+	s.locateOutdatedDigest().write(digest[:], digest[:])
+	return s.loadRollback(true)
+}
+
+func (s *Signer) isKnownToBeOutdated(digest types.Hash) bool {
+	isMatch, _ := s.locateOutdatedDigest().compareRecord(digest[:])
+	return isMatch
 }
 
 func (s *Signer) createRollbackMarker(path string) error {
@@ -81,11 +93,15 @@ func (s *Signer) clearRollback() error {
 	if !s.isRolledBack {
 		return nil
 	}
-	if err := s.config.FS.Remove(s.config.Path + RollbackMarkerSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	s.isRolledBack = false
+	_ = s.locateOutdatedDigest().remove() // The file stays true.
+	return s.removeMarker(RollbackMarkerSuffix)
+}
+
+func (s *Signer) removeMarker(suffix string) error {
+	if err := s.config.FS.Remove(s.config.Path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	s.isRolledBack = false
-	s.setVolatileMarker(false)
 	return s.syncDirectory()
 }
 

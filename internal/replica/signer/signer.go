@@ -60,6 +60,7 @@ type Signer struct {
 	random      *rand.ChaCha8
 	// storeErr is the first failure of a store since the last attempt to return to the best one.
 	storeErr  error
+	stores    storeList
 	isActive  bool
 	hasDigest bool
 	// isRolledBack says that the rollback marker exists.
@@ -84,11 +85,7 @@ func Open(config Config) (*Signer, Stored, error) {
 		}
 		stored.Proofs = s.record.proofs
 	}
-	if s.record.incarnation.ID.IsZero() {
-		stored.IsCurrent, err = s.checkVersion4Digest(stored.IsDamaged)
-	} else if err = s.loadRollback(s.resumeIncarnation()); err == nil {
-		err = s.saveRecord()
-	}
+	stored.IsCurrent, err = s.resumeRecord(stored.IsDamaged)
 	if stored.IsOutdated = s.isRolledBack; err != nil {
 		return nil, stored, errors.Join(err, file.Close())
 	}
@@ -120,6 +117,8 @@ type Response struct {
 	// IsCandidate says in which domain Approval is signed.
 	IsCandidate bool
 	State       State
+	// Refusal, unless nil, says why the incarnation of Fence.Confirmed is not confirmed.
+	Refusal error
 }
 
 // Sign stores the request's effect on the watermarks, and then signs.
@@ -131,7 +130,8 @@ func (s *Signer) Sign(request Request) (Response, error) {
 		s.record.replaceApprovalFloor(request.ApprovalFloor)
 	}
 	s.record.approvalFloor = max(s.record.approvalFloor, request.ApprovalFloor)
-	fence, own := request.Fence, &s.record.incarnation
+	own, former := &s.record.incarnation, s.record.incarnation.Identity
+	fence, refusal := s.prepareConfirmation(request.Fence)
 	if fence != nil && s.err == nil {
 		s.err = s.applyFence(fence)
 	}
@@ -141,6 +141,12 @@ func (s *Signer) Sign(request Request) (Response, error) {
 		advanceWatermark(&s.record.approved, request.Approval)
 	if s.err == nil {
 		s.err = s.saveRecord()
+	}
+	if s.err == nil && fence != nil && !fence.Confirmed.IsZero() && fence.Confirmed != own.ID {
+		refusal = s.withdrawConfirmation(former)
+	}
+	if s.err == nil && fence != nil && fence.Entry == own.ID {
+		s.err = s.recordRegistration()
 	}
 	isRegistered := fence != nil && own.IsRegistered(fence.Entry)
 	if s.err == nil && isRegistered {
@@ -168,7 +174,7 @@ func (s *Signer) Sign(request Request) (Response, error) {
 		Approval: signIf(canApprove, buildApproval),
 		Timeout:  signIf(request.Timeout != 0, request.Timeout.TimeoutMessage),
 
-		IsCandidate: isCandidate, State: s.buildState(),
+		IsCandidate: isCandidate, State: s.buildState(), Refusal: refusal,
 	}, nil
 }
 

@@ -9,6 +9,14 @@ import (
 // ErrDigestMismatch reports a compare-and-swap that has found another digest than the expected one.
 var ErrDigestMismatch = errors.New("the digest store has another digest than the expected one")
 
+// StoreName identifies a digest store.
+type StoreName struct {
+	// ID is that of the machine for a volatile store. A persistent store loses its ID with its entries.
+	ID string `json:"id"`
+	// Address tells an operator where the store was. It has no credential.
+	Address string `json:"address"`
+}
+
 // DigestStore keeps the digest of each incarnation's latest watermarks, in a location that a restore or a copy
 // of the home does not touch (rule 11). One store belongs to one network and vote key. Its hosts may share it.
 //
@@ -24,6 +32,13 @@ type DigestStore interface {
 	// returns ErrDigestMismatch. The zero hash stands for no entry, in both arguments. A persistent store has
 	// made the change durable when it returns nil.
 	SwapDigest(incarnation types.IncarnationID, expected, next types.Hash) error
+	// Identify returns the name of the store. A persistent store that has no ID draws one.
+	Identify() (StoreName, error)
+	// CheckWrite succeeds if the store completes a write. It changes no entry.
+	CheckWrite() error
+	// RevokeEntries deletes the entries of all incarnations but kept, as durably as SwapDigest. name is a
+	// result of Identify with the ID of this store, and may come from an earlier process.
+	RevokeEntries(name StoreName, kept types.IncarnationID) error
 	// LoadHalt returns the record of the last StoreHalt, or nil.
 	LoadHalt() ([]byte, error)
 	// StoreHalt keeps the record of a halt on a fork (rule 25). It belongs to no incarnation.

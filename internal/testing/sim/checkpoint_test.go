@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/consensus"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
@@ -76,8 +77,8 @@ func checkOnlyFounderSignsNothing(t *testing.T, config Config) {
 	founder.Start()
 	if config.MaxVersion == 4 { // The confirmation completes the query, so only the checkpoint prevents a signature.
 		s.RunFor(Slot)
-		if err := founder.Replica().Consensus.ConfirmIntactDisk(true); err != nil {
-			t.Fatal(err)
+		if !founder.process.submitConfirmation(consensus.Confirmation{AcceptsRollback: true}, false) {
+			t.Fatal("the founder has refused the confirmation")
 		}
 	}
 	if s.RunFor(20 * Slot); founder.Height() != 0 || !founder.HasRole(peers.RoleSyncing) {

@@ -2,10 +2,16 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -37,8 +43,10 @@ type DigestStore struct {
 	delayEndsAt time.Duration
 
 	isPersistent bool
-	digests      map[types.IncarnationID]types.Hash
-	haltRecord   []byte
+	// id is that of a persistent store, from its first Identify until it is emptied.
+	id         string
+	digests    map[types.IncarnationID]types.Hash
+	haltRecord []byte
 	// lateWritesEndAt is when the last write of OutageDelaysWrites has been applied.
 	lateWritesEndAt time.Duration
 	// emptiedAt is the time of the last emptyStore.
@@ -94,8 +102,52 @@ func (h *Host) emptyStore() {
 	store := h.getStore()
 	h.cluster.recordEvent("store_emptied", h)
 	clear(store.digests)
-	store.emptiedAt = h.cluster.Elapsed()
+	store.id, store.emptiedAt = "", h.cluster.Elapsed()
 	h.recordStoreFault()
+}
+
+// deleteEntries leaves only the digest of kept in store. That can end the incarnations of the key's other hosts.
+func (h *Host) deleteEntries(store *DigestStore, kept types.IncarnationID) {
+	maps.DeleteFunc(store.digests, func(id types.IncarnationID, _ types.Hash) bool { return id != kept })
+	for _, other := range h.cluster.Hosts {
+		if other != h && (other.PersistentStore == store || other.volatileStore == store) {
+			other.recordIncarnationFault()
+		}
+	}
+}
+
+// ChangeStore kills the process, and configures store, which may be nil. The former store keeps its digests.
+func (h *Host) ChangeStore(store *DigestStore) {
+	h.Kill()
+	h.cluster.recordEvent("store_changed", h)
+	h.PersistentStore = store
+	h.recordIncarnationFault()
+}
+
+// MoveToNewMachine kills the process, and gives the host another tmpfs. The former machine
+// keeps running with its own, and moveBack returns the host to it in the same way.
+func (h *Host) MoveToNewMachine() (moveBack func()) {
+	moveTo := func(machineIndex int, tmpfs *vfs.MemFS, store *DigestStore) {
+		h.Kill()
+		h.cluster.recordEvent("machine_changed", h)
+		h.machineIndex, h.tmpfs, h.volatileStore = machineIndex, tmpfs, store
+		h.recordIncarnationFault()
+	}
+	machineIndex, tmpfs, store := h.machineIndex, h.tmpfs, h.volatileStore
+	h.machineCount++
+	moveTo(h.machineCount, vfs.NewMem(), newDigestStore(false))
+	return func() { moveTo(machineIndex, tmpfs, store) }
+}
+
+// RestoreByCommand is Restore with the markers of `marrow restore`.
+func (h *Host) RestoreByCommand(backup Backup) {
+	h.Restore(backup)
+	disk, directory := h.locateData()
+	testnet.Must(0, recordlog.MakeDirectory(disk, directory))
+	for _, path := range signer.ListRestoreMarkers(disk.PathJoin(directory, replica.WatermarksFile)) {
+		testnet.Must(0, testnet.Must(disk.Create(path, vfs.WriteCategoryUnspecified)).Close())
+	}
+	testnet.Must(0, recordlog.SyncDirectory(disk, directory))
 }
 
 // TakeStoreBackup returns a function that rolls the best store of h back to its present digests.
@@ -165,6 +217,32 @@ func (c storeClient) SwapDigest(incarnation types.IncarnationID, expected, next 
 			}
 		})
 	case OutageRefuses:
+	}
+	return c.checkOutage()
+}
+
+func (c storeClient) Identify() (signer.StoreName, error) {
+	if err := c.checkOutage(); err != nil {
+		return signer.StoreName{}, err
+	}
+	h, named := c.process.host, c.process.cluster.incarnations.stores
+	if !c.isPersistent {
+		c.id = fmt.Sprintf("tmpfs-%d-%d", h.index, h.machineIndex)
+	} else if c.id == "" {
+		c.id = fmt.Sprint("store-", len(named))
+	}
+	named[c.id] = c.DigestStore
+	return signer.StoreName{ID: c.id}, nil
+}
+
+func (c storeClient) CheckWrite() error { return c.checkOutage() }
+
+func (c storeClient) RevokeEntries(_ signer.StoreName, kept types.IncarnationID) error {
+	if !c.process.allowEffect(Effect{IsSync: true}) {
+		return errCrashed
+	}
+	if c.Outage == OutageNone || c.Outage == OutageLosesReplies {
+		c.process.host.deleteEntries(c.DigestStore, kept)
 	}
 	return c.checkOutage()
 }

@@ -175,3 +175,73 @@ func TestCopyOfAnUnusedDevnetHomeBecomesAStandby(t *testing.T) {
 		}
 	}
 }
+
+// Validator 0 leaves a store with the digest of its registered incarnation, and makes a true confirmation.
+// A snapshot beside that store must not become a second registered incarnation of the era.
+func TestConfirmationRevokesTheIncarnationOfASnapshot(t *testing.T) {
+	for name, persistentKeys := range map[string]types.Bitmap{"moved home": {}, "removed store": listKeys(1)} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{Stakes: []uint64{40, 30, 30}, PersistentKeys: persistentKeys})
+			s.allowRequiredWaits()
+			h := s.Hosts[0]
+			s.Hosts[2].Kill()
+			s.WaitForBlocks(2, s.Hosts[:2]...)
+			h.Kill()
+			backup, home, store := h.TakeBackup(), cloneSynced(h.home), h.PersistentStore
+			moveBack := h.MoveToNewMachine()
+			h.ChangeStore(nil)
+			h.Start()
+			s.confirmDisks(h)
+			s.WaitForBlocks(2, s.Hosts[:2]...)
+
+			s.Hosts[1].Kill()
+			moveBack()
+			h.ChangeStore(store)
+			h.Restore(backup)
+			h.home = home
+			h.Start()
+			s.Hosts[2].Start()
+			s.RunFor(12 * Slot)
+			s.Hosts[1].Start()
+			s.CheckConvergence()
+		})
+	}
+}
+
+func TestNewStandbyDoesNotDisplaceItsPrimary(t *testing.T) {
+	s := startScript(t, Config{PersistentKeys: listKeys(1)})
+	s.RunFor(Slot / 4)
+	primary, standby := s.Hosts[0], s.AddHost(0)
+	id := primary.process.getIdentity().ID
+	standby.RestoreByCommand(primary.TakeBackup())
+	standby.Start()
+	s.WaitForBlocks(4, s.Hosts...)
+	if !standby.HasRole(peers.RoleStandby) || primary.process.getIdentity().ID != id {
+		t.Errorf("the second host has displaced its primary%v", (*hostSummary)(s.Cluster))
+	}
+}
+
+func TestIdleStandbyLeavesAFailedStoreAndReturns(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.startStandbys(0)[0]
+	standby.ChangeStore(newDigestStore(true))
+	standby.Start()
+	s.WaitWithin(4*Slot, "move to the store", func() bool { return !standby.hasLeftItsStore() })
+	s.WaitForRole(peers.RoleStandby, standby)
+	standby.PersistentStore.Outage = OutageRefuses
+	s.WaitWithin(2*Slot, "move to tmpfs", standby.hasLeftItsStore)
+	standby.PersistentStore.Outage = OutageNone
+	s.WaitWithin(4*Slot, "return to the store", func() bool { return !standby.hasLeftItsStore() })
+}
+
+// Each return doubles the delay of the next one, but a network that waits for the incarnations must not.
+func TestRepeatedOutagesOfAllStoresDoNotDelayFinality(t *testing.T) {
+	s := startScript(t, Config{PersistentKeys: listKeys(4)})
+	s.allowRequiredWaits()
+	for range 7 {
+		applyToHosts(s.Hosts, func(h *Host) { h.PersistentStore.Outage = OutageRefuses })
+		s.RunFor(3 * Slot)
+		applyToHosts(s.Hosts, func(h *Host) { h.PersistentStore.Outage = OutageNone })
+		s.requireFinalityWithin(finalityTarget)
+	}
+}

@@ -32,8 +32,10 @@ type Host struct {
 	index         int
 	disk, tmpfs   *vfs.MemFS
 	volatileStore *DigestStore
-	devices       devices
-	storage       Storage
+	// machineIndex names the machine of tmpfs, and machineCount counts the calls of MoveToNewMachine.
+	machineIndex, machineCount int
+	devices                    devices
+	storage                    Storage
 	// home holds the trusted checkpoint. A restore does not change it.
 	home *vfs.MemFS
 	// process is nil while the host is stopped.

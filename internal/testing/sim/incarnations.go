@@ -18,12 +18,15 @@ type incarnationLog struct {
 	entries map[uint64]map[types.NodeID]types.IncarnationID
 	// seenAt has when a process was first seen with each ID, and confirmedAt when an operator last confirmed it.
 	seenAt, confirmedAt map[types.IncarnationID]time.Duration
+	// stores has each digest store that a process has identified, by its ID.
+	stores map[string]*DigestStore
 }
 
 func newIncarnationLog(genesis *ledger.Registry) incarnationLog {
 	log := incarnationLog{
 		entries: map[uint64]map[types.NodeID]types.IncarnationID{},
 		seenAt:  map[types.IncarnationID]time.Duration{}, confirmedAt: map[types.IncarnationID]time.Duration{},
+		stores: map[string]*DigestStore{},
 	}
 	log.recordEra(genesis)
 	return log

@@ -1,6 +1,12 @@
 package sim
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"marlowe.example/marrow/internal/replica/consensus"
+	"marlowe.example/marrow/internal/replica/signer"
+)
 
 // confirmationDelay exceeds finalityDeadline, so that no confirmation hides a missed deadline.
 const confirmationDelay = finalityDeadline + 2*Slot
@@ -17,7 +23,7 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 		return false
 	}
 	c, p, isTrue := h.cluster, h.process, h.canBeConfirmed()
-	if p.observeIncarnation(); p.replica.Consensus.ConfirmIntactDisk(acceptsRollback) != nil {
+	if p.observeIncarnation(); !p.submitConfirmation(consensus.Confirmation{AcceptsRollback: acceptsRollback}, isTrue) {
 		return false
 	}
 	if c.recordEvent("disk_confirmed", h); !isTrue {
@@ -32,6 +38,28 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 	}
 	p.recordConfirmationAttempt()
 	return true
+}
+
+// submitConfirmation reports whether the process has not refused at once. If it then names stores that it cannot
+// reach, the operator states that they are erased, and erases them if isTrue.
+func (p *process) submitConfirmation(confirmation consensus.Confirmation, isTrue bool) (isSubmitted bool) {
+	isSubmitted = true
+	p.replica.Consensus.ConfirmIntactDisk(confirmation, func(err error) {
+		isSubmitted = err == nil
+		unreachable, isUnreachable := errors.AsType[*signer.UnreachableStoresError](err)
+		if !isUnreachable {
+			return
+		}
+		for _, id := range unreachable.ListIDs() {
+			if store := p.cluster.incarnations.stores[id]; store != nil && isTrue {
+				p.cluster.recordEvent("store_erased", p.host, id)
+				p.host.deleteEntries(store, p.getIdentity().ID)
+			}
+		}
+		confirmation.ErasedStores = append(confirmation.ErasedStores, unreachable.ListIDs()...)
+		p.submitConfirmation(confirmation, isTrue)
+	})
+	return isSubmitted
 }
 
 // canBeConfirmed reports whether the operator's statement is true: the disk has

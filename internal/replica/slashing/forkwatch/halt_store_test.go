@@ -60,6 +60,17 @@ func TestHaltSurvivesARestoreOfAMachineWithoutAPersistentStore(t *testing.T) {
 	})
 }
 
+func TestHaltSurvivesARestoreOfASnapshotWhileTheStoreIsDown(t *testing.T) {
+	const title = "A restored machine without a persistent digest store forgets a fork"
+	knownissue.ExpectFailure(t, title, "the node runs", func(t *testing.T) {
+		c, store := newPairWithHaltStore()
+		c.haltFirstNode()
+		if store.err = errors.New("the store is down"); !c.restoreHome(true).IsHalted() {
+			t.Error("the node runs")
+		}
+	})
+}
+
 func TestHaltStoreThatIsDownIsRetried(t *testing.T) {
 	c, store := newPairWithHaltStore()
 	errDown := errors.New("the store is down")

@@ -31,6 +31,30 @@ func (s *FailingStore) SwapDigest(incarnation types.IncarnationID, expected, nex
 	return s.DigestStore.SwapDigest(incarnation, expected, next)
 }
 
+// Identify implements signer.DigestStore.
+func (s *FailingStore) Identify() (signer.StoreName, error) {
+	if s.IsDown() {
+		return signer.StoreName{}, errStoreDown
+	}
+	return s.DigestStore.Identify()
+}
+
+// CheckWrite implements signer.DigestStore.
+func (s *FailingStore) CheckWrite() error {
+	if s.IsDown() {
+		return errStoreDown
+	}
+	return s.DigestStore.CheckWrite()
+}
+
+// RevokeEntries implements signer.DigestStore.
+func (s *FailingStore) RevokeEntries(name signer.StoreName, kept types.IncarnationID) error {
+	if s.IsDown() {
+		return errStoreDown
+	}
+	return s.DigestStore.RevokeEntries(name, kept)
+}
+
 // LoadHalt implements signer.DigestStore.
 func (s *FailingStore) LoadHalt() ([]byte, error) {
 	if s.IsDown() {
