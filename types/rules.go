@@ -94,6 +94,18 @@ type Rules struct {
 	MaxExtendedItemsPerBlock, MaxMemberExtendedItemsPerBlock int
 	// These bound a block's work on open payments. With MaxExtendedItemsPerBlock, they sum to at most MaxLaterOutcomesPerBlock.
 	MaxTimeoutsPerBlock, MaxReleasesPerBlock, MaxGridlockPayments int
+	// SuspensionEndsOpenPayments is set if the open payments of a suspended payer time out, whatever their deadlines.
+	SuspensionEndsOpenPayments bool
+	// CountsSpendingAtSettlement is set if an open payment counts for its key's daily limit from its settlement too.
+	CountsSpendingAtSettlement bool
+	// RequiresFundsForOwnAccount is set if gridlock resolution does not let a payment to its own account cover itself.
+	RequiresFundsForOwnAccount bool
+	// MaxGridlockChainLength is the number of payees' queues that gridlock resolution adds to a queue that takes its turn.
+	MaxGridlockChainLength int
+	// ClearsDecryptionKey is set if a proposal that replaces an owner key removes the member's decryption key.
+	ClearsDecryptionKey bool
+	// RegistersWithoutStake is set if a validator's registration needs no keeper while no validator has stake.
+	RegistersWithoutStake bool
 	// HasSectionParts is set if the state root commits to the deltas and the page hashes by ranges of pages, so that
 	// the proof of a balance stays small. The deltas then have an entry count for each balance, and snapshots pack pages.
 	HasSectionParts bool
@@ -313,6 +325,12 @@ func buildProtocolRules() []Rules {
 	version6 := version5
 	version6.Version = 6
 	version6.ImpliedVersion = 6
+	version6.SuspensionEndsOpenPayments = true
+	version6.CountsSpendingAtSettlement = true
+	version6.RequiresFundsForOwnAccount = true
+	version6.MaxGridlockChainLength = 15
+	version6.ClearsDecryptionKey = true
+	version6.RegistersWithoutStake = true
 
 	return []Rules{version1, version2, version3, version4, version5, version6}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -40,4 +41,22 @@ func TestSuspensionContradictsTheTransfersOfOtherBranches(t *testing.T) {
 			requireErrorText(t, err, `has the transfer "theft" of member-4`)
 		})
 	}
+}
+
+// In version 5, the payments stay open on the branch of the suspension, so no other outcome contradicts them.
+func TestSuspensionContradictsTheSettlementOfAnEarlierOpenPayment(t *testing.T) {
+	t.Chdir(t.TempDir())
+	config := testnet.Config{UseRealBLS: true, Edit: func(genesis *types.Genesis) { genesis.Version = 5 }}
+	f := &forkFixture{Fork: forktest.New(config, forktest.Scenario{}), t: t}
+	for _, side := range f.Sides {
+		side.AppendCommonSteps(forktest.Step{Batches: [][]byte{f.SignTransfers(4, 1,
+			newOpenPayment(f.Network, types.ItemHold, "hold", 4, 0, 1),
+			newOpenPayment(f.Network, types.ItemQueued, "queued", 4, 0, testnet.DefaultBalance+1),
+		)}})
+	}
+	appendBlock(f.Sides[0])
+	appendBlock(f.Sides[0], f.SignTransfers(0, 2, types.NewAccept("member-0", "member-4", "hold", 1), newPayment("funds", 0, 4, 2)))
+	appendBlock(f.Sides[1], f.SignProposal(1, 1, types.Proposal{Kind: types.ProposalSuspend, Member: "member-4"}, 0, 1, 2)...)
+	writeBranchHomes(t, f.Fork)
+	f.requireLists(testnet.Must(f.exportBlock(0, 1, "")), "funds", "hold queued")
 }

@@ -78,16 +78,18 @@ func TestDecryptionKeyIsNoSigningKeyOfItsMember(t *testing.T) {
 	}
 }
 
-func TestDecryptionKeySurvivesAndCannotBlockTheReplacementOfAnOwnerKey(t *testing.T) {
-	f := newFixture(t, testnet.Config{Stakes: []uint64{10, 90}, Edit: func(genesis *types.Genesis) { genesis.OwnerKeyDelayBlocks = 8 }})
-	nextKey := f.DeriveKey("owner", 0).PublicKey()
-	proposal := types.Proposal{Kind: types.ProposalReplaceOwnerKey, Member: "member-0", OwnerKey: nextKey}
-	f.assertOperation(1, types.Operation{Kind: types.OperationCreateProposal, Proposal: proposal}, settled)
-	f.assertOperation(0, newDecryptionKeyChange(nextKey), settled)
-	f.advanceTo(f.Tip.Header.Height + f.Ledger.Registry().Parameters.OwnerKeyDelayBlocks + 1)
-	member := f.Ledger.Registry().FindMember("member-0")
-	assertEqual(t, "keys", []types.PublicKey{member.OwnerKey, member.DecryptionKey}, []types.PublicKey{nextKey, nextKey})
-	assertEqual(t, "readers", member.ListReaders(), []types.PublicKey{nextKey})
+func TestReplacementOfAnOwnerKeyRemovesTheDecryptionKeyAndCannotBeBlockedByIt(t *testing.T) {
+	for _, version := range []uint32{5, 6} {
+		f := newFixture(t, testnet.Config{Stakes: []uint64{10, 90}, Edit: func(g *types.Genesis) { g.Version, g.OwnerKeyDelayBlocks = version, 8 }})
+		nextKey := f.DeriveKey("owner", 0).PublicKey()
+		proposal := types.Proposal{Kind: types.ProposalReplaceOwnerKey, Member: "member-0", OwnerKey: nextKey}
+		f.assertOperation(1, types.Operation{Kind: types.OperationCreateProposal, Proposal: proposal}, settled)
+		f.assertOperation(0, newDecryptionKeyChange(nextKey), settled)
+		f.advanceTo(f.Tip.Header.Height + f.Ledger.Registry().Parameters.OwnerKeyDelayBlocks + 1)
+		member, expectedKey := f.Ledger.Registry().FindMember("member-0"), map[uint32]types.PublicKey{5: nextKey}[version]
+		assertEqual(t, "keys", []types.PublicKey{member.OwnerKey, member.DecryptionKey}, []types.PublicKey{nextKey, expectedKey})
+		assertEqual(t, "readers", member.ListReaders(), []types.PublicKey{nextKey})
+	}
 }
 
 func TestDecryptionKeyNeedsVersion5(t *testing.T) {

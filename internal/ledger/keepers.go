@@ -59,8 +59,12 @@ func (r *Registry) deleteExitedNodes(ids []types.NodeID) []types.NodeID {
 }
 
 // NeedsKeeper is false for an operation of a transport key. Each of those is idempotent, and an erased
-// validator must be able to send it.
+// validator must be able to send it. Once every validator is penalized, no keeper may be left, so a validator's
+// registration needs none either: its vote key can be registered only once.
 func (r *Registry) NeedsKeeper(raw *types.RawTransaction) bool {
+	if raw.IsOperation && r.activeStake == 0 && r.Rules().RegistersWithoutStake && decodeOperation(raw).Kind == types.OperationRegisterValidator {
+		return false
+	}
 	return !raw.IsOperation || !r.keyOwners[*raw.GetMemberKey()].isNode
 }
 

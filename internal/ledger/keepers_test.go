@@ -117,6 +117,18 @@ func TestOperationOfATransportKeyNeedsNoKeeper(t *testing.T) {
 	)
 }
 
+func TestOnlyARegistrationWithoutAnyStakeNeedsNoKeeper(t *testing.T) {
+	f := newKeeperFixture(t)
+	signRegistration := func() *ledger.Batch {
+		return &ledger.Batch{Bytes: f.signOperation(7, *f.NewRegistration("", defaultStake))}
+	}
+	f.slashValidators(0, 1, 2, 3, 4, 5)
+	f.assertIncluded("a registration beside one validator", signRegistration(), false)
+	f.slashValidators(6)
+	f.assertIncluded("a registration without stake", signRegistration(), true)
+	f.assertIncluded("another operation without stake", &ledger.Batch{Bytes: f.signOperation(5, newDeposit(5, 1))}, false)
+}
+
 func TestNodeThatHasLeftAttestsNothing(t *testing.T) {
 	f := newKeeperFixture(t)
 	observerKey, newKey := f.DeriveKey("observer", 0), f.DeriveKey("transport", 100)

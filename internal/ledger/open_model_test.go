@@ -205,7 +205,9 @@ func (m *openModel) resolveGridlock() {
 		positions := maps.Clone(m.balances)
 		for _, p := range selected {
 			positions[p.From] -= p.Amount
-			positions[p.To] += p.Amount
+			if p.To != p.From {
+				positions[p.To] += p.Amount
+			}
 		}
 		if payer := selected[index].From; int64(positions[payer]-m.sumReserved(payer)) < 0 {
 			selected = slices.Delete(selected, index, index+1)

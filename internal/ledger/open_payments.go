@@ -23,6 +23,11 @@ func (e *Execution) isExpired(deadline types.Deadline) bool {
 	return deadline < types.NewDeadline(e.blockTime)
 }
 
+// isEndedBySuspension reports whether the open payments of the member at memberIndex must time out.
+func (e *Execution) isEndedBySuspension(memberIndex uint32) bool {
+	return e.rules.SuspensionEndsOpenPayments && e.state.registry.Members[memberIndex].IsSuspended
+}
+
 // extendedItem is an item of an extended kind, with what only its bytes have.
 type extendedItem struct {
 	*preparedItem
@@ -157,6 +162,12 @@ func (e *Execution) closePayment(record *openRecord, later types.LaterOutcome) {
 		e.markCredited(payerIndex)
 		return
 	}
+	if e.rules.CountsSpendingAtSettlement {
+		// Otherwise the amount would leave the limit's window soon after a late settlement.
+		if counted := e.refundSpending(record); counted != nil {
+			counted.amounts[0] += record.amount
+		}
+	}
 	e.overlay.addDelta(payerIndex, -record.amount)
 	e.overlay.countEntry(payerIndex)
 }
@@ -177,20 +188,21 @@ func (e *Execution) creditPayee(c credit) {
 	e.markCredited(c.balanceIndex)
 }
 
-// refundSpending returns the amount of a payment that has not settled to the daily limit that has counted it.
-func (e *Execution) refundSpending(record *openRecord) {
+// refundSpending subtracts the amount of record from the spending that has counted it, and returns that spending or nil.
+func (e *Execution) refundSpending(record *openRecord) *spending {
 	age := countHours(e.blockTime) - (countHours(record.deadline.Time()) - uint64(record.hourCount))
 	if record.keyPrefix == 0 || age >= spendingHours {
-		return
+		return nil
 	}
 	member := &e.state.registry.Members[record.payer.getMemberIndex()]
 	for _, key := range slices.Concat(member.PaymentKeys, member.removedKeys) {
 		if getKeyPrefix(&key) == record.keyPrefix && e.state.registry.spending.keys[key] != nil {
-			counted := &e.editKeySpending(&key).amounts[age]
-			*counted -= min(*counted, record.amount)
-			return
+			counted := e.editKeySpending(&key)
+			counted.amounts[age] -= min(counted.amounts[age], record.amount)
+			return counted
 		}
 	}
+	return nil
 }
 
 // executeResolution executes an accept, a reject or a cancel. a may be nil.
@@ -200,7 +212,7 @@ func (e *Execution) executeResolution(item *extendedItem, a *allowance) types.Ou
 		return types.OutcomeUnknownPayment
 	}
 	record := e.view.readRecord(slot)
-	if e.isExpired(record.deadline) {
+	if e.isExpired(record.deadline) || e.isEndedBySuspension(record.payer.getMemberIndex()) {
 		// The bound on a block's timeouts has left it for a later block.
 		return types.OutcomeUnknownPayment
 	}
@@ -227,14 +239,30 @@ func (e *Execution) executeResolution(item *extendedItem, a *allowance) types.Ou
 	return types.OutcomeSettled
 }
 
-// closeExpiredPayments times out the payments with the earliest deadlines before the block's time.
+// closeExpiredPayments times out the payments with the earliest deadlines before the block's time, and then those
+// of suspended payers.
 func (e *Execution) closeExpiredPayments() {
-	for range e.rules.MaxTimeoutsPerBlock {
+	remainingCount := e.rules.MaxTimeoutsPerBlock
+	closeEntry := func(entry indexEntry) {
+		e.closePayment(new(e.view.readRecord(entry.slot)), types.LaterOutcome{Outcome: types.OutcomeTimedOut})
+		remainingCount--
+	}
+	for remainingCount > 0 {
 		first, exists := e.state.open.trees[byDeadline].Min()
 		if !exists || !e.isExpired(types.Deadline(first.high)) {
-			return
+			break
 		}
-		e.closePayment(new(e.view.readRecord(first.slot)), types.LaterOutcome{Outcome: types.OutcomeTimedOut})
+		closeEntry(first)
+	}
+	for memberIndex := range uint32(len(e.state.open.usage)) {
+		for remainingCount > 0 && e.state.open.usage[memberIndex].openCount > 0 && e.isEndedBySuspension(memberIndex) {
+			usage, kind := e.state.open.usage[memberIndex], types.ItemHold
+			if usage.openCount == usage.queuedCount {
+				kind = types.ItemQueued
+			}
+			first, _ := e.state.open.findFirst(byPayer, newListStart(kind, newAccountKey(memberIndex, 0)))
+			closeEntry(first)
+		}
 	}
 }
 

@@ -29,8 +29,11 @@ const (
 
 var closedAccount = types.ReasonCode{'A', 'C', '0', '4'}
 
-func newOpenFixture(t *testing.T) *fixture {
-	return newFixture(t, testnet.Config{Balance: openingBalance, AccountsPerMember: 2, Slot: time.Minute})
+func newOpenFixture(t *testing.T) *fixture { return newOpenFixtureOfVersion(t, types.GenesisVersion) }
+
+func newOpenFixtureOfVersion(t *testing.T, version uint32) *fixture {
+	setVersion := func(genesis *types.Genesis) { genesis.Version = version }
+	return newFixture(t, testnet.Config{Balance: openingBalance, AccountsPerMember: 2, Slot: time.Minute, Edit: setVersion})
 }
 
 // newOpenPayment returns a payment between the accounts 0 of two members, which can settle in the next slotCount slots.
@@ -180,9 +183,80 @@ func TestKeyActsOnlyForItsAccounts(t *testing.T) {
 	f.assertInvalid(ledger.ErrUnauthorizedKey, f.signAs("member-0", f.MemberKeys[1], nil, types.NewAccept("member-0", "member-1", "h", 2)))
 }
 
-func TestSuspensionStopsAQueueButNoHold(t *testing.T) {
+func TestSuspensionEndsThePayersOpenPayments(t *testing.T) {
+	editRules(t, func(r *types.Rules) { r.MaxTimeoutsPerBlock = 2 })
+	f := newOpenFixture(t)
+	f.assertItems([]types.Transfer{
+		f.newQueued("q", 0, 1, 150), f.newHold("h1", 0, 1, 10), f.newHold("h2", 0, 1, 10), f.newHold("h3", 0, 1, 10),
+		f.newHold("incoming", 1, 0, 50), f.newQueued("other", 2, 0, 500),
+	}, queued, reserved, reserved, reserved, reserved, queued)
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalSuspend, Member: "member-0"}, 1, 2, 3)
+	// The bound leaves h3 and q for the next block, and the accepted amount would cover q.
+	funding := types.Transfer{ID: "funding", From: testnet.NewAccount(3, 0), To: testnet.NewAccount(0, 0), Amount: 100}
+	later := f.assertItems([]types.Transfer{
+		types.NewAccept("member-1", "member-0", "h3", 1), types.NewAccept("member-0", "member-1", "incoming", 1), funding,
+	}, unknownPayment, settled, settled)
+	assertEqual(t, "later outcomes", later, []types.Outcome{timedOut, timedOut, settled})
+	f.Ledger = restoreCopy(t, f.Network, f.Ledger)
+	assertEqual(t, "later outcomes", listLaterOutcomes(f.AppendBlock().Result), []types.Outcome{timedOut, timedOut})
+	f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalResume, Member: "member-0"}, 1, 2, 3)
+	assertEqual(t, "later outcomes after the resumption", listLaterOutcomes(f.AppendBlock().Result), nil)
+	assertEqual(t, "open payments of other payers", len(f.Ledger.ListAllOpenPayments()), 1)
+	f.assertFunds(0, 250, 0)
+}
+
+func TestLateSettlementCountsForTheDailyLimitFromThen(t *testing.T) {
+	const slotsPerHour = 60
+	for version, expectedRemainder := range map[uint32]uint64{5: 60, 6: 0} {
+		f := newOpenFixtureOfVersion(t, version)
+		key := f.addPaymentKey(types.KeyLimit{MaxPerDay: 60})
+		getRemainder := func(slot uint64) uint64 {
+			registry := f.Ledger.Registry()
+			return registry.ComputeDailyRemainder(&registry.FindMember("member-0").KeyLimits[0], f.Genesis.SlotEnd(slot))
+		}
+		f.assertOutcomes(f.signAs("member-0", key, nil, f.newOpenPayment(types.ItemHold, "h", 0, 1, 60, 23*slotsPerHour)), reserved)
+		f.AppendBlockAt(22*slotsPerHour, nil)
+		f.assertItems([]types.Transfer{types.NewAccept("member-1", "member-0", "h", 1)}, settled)
+		assertEqual(t, "remainder 23 hours after the settlement", getRemainder(45*slotsPerHour), expectedRemainder)
+		assertEqual(t, "remainder 26 hours after the settlement", getRemainder(48*slotsPerHour), 60)
+	}
+}
+
+func TestQueuedPaymentToItsOwnAccountNeedsFunds(t *testing.T) {
+	for version, expected := range map[uint32][]types.Outcome{5: {settled}, 6: nil} {
+		f := newOpenFixtureOfVersion(t, version)
+		assertEqual(t, "later outcomes", f.assertItems([]types.Transfer{f.newQueued("q", 0, 0, 150)}, queued), expected)
+		funding := types.Transfer{ID: "funding", From: testnet.NewAccount(1, 0), To: testnet.NewAccount(0, 0), Amount: 50}
+		f.assertItems([]types.Transfer{funding}, settled)
+		assertEqual(t, "open payments after the funding", len(f.Ledger.ListAllOpenPayments()), 0)
+	}
+}
+
+// The members' turns advance in lockstep, and each payee is further away than a turn is long.
+func TestGridlockResolutionSettlesCyclesWhoseTurnsNeverCoincide(t *testing.T) {
+	const accountCount = 24
+	editRules(t, func(r *types.Rules) { r.MaxGridlockPayments = 12 })
+	for _, cycleLength := range []int{2, 3} {
+		f := newFixture(t, testnet.Config{Balance: 1, AccountsPerMember: accountCount})
+		var items []types.Transfer
+		for payer := range cycleLength {
+			for number := range uint32(accountCount) {
+				item := f.newQueued(fmt.Sprint(number), payer, (payer+1)%cycleLength, 50)
+				item.From.Number, item.To.Number = number, (number+uint32(accountCount/cycleLength))%accountCount
+				items = append(items, item)
+			}
+		}
+		f.AppendBlock(f.signItems(1, items...))
+		for range 8 {
+			assertEqual(t, "excess over the bound", len(f.AppendBlock().Result.Results.Later) > rules.MaxGridlockPayments, false)
+		}
+		assertEqual(t, "open payments", len(f.Ledger.ListAllOpenPayments()), 0)
+	}
+}
+
+func TestSuspensionInVersion5StopsAQueueButNoHold(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
-		f := newOpenFixture(t)
+		f := newOpenFixtureOfVersion(t, 5)
 		f.assertItems([]types.Transfer{f.newHold("h", 0, 1, 10), f.newQueued("q", 0, 1, 150), f.newQueued("cycle", 0, 2, 500)}, reserved, queued, queued)
 		f.assertProposal(ledger.ProposalEnacted, types.Proposal{Kind: types.ProposalSuspend, Member: "member-0"}, 1, 2, 3)
 		funding := types.Transfer{ID: "funding", From: testnet.NewAccount(3, 0), To: testnet.NewAccount(0, 0), Amount: 100}
@@ -216,7 +290,7 @@ func TestExcessOfExtendedItemsDelaysNoOtherTransaction(t *testing.T) {
 
 func TestBoundsFitInTheResults(t *testing.T) {
 	sum := rules.MaxExtendedItemsPerBlock + rules.MaxTimeoutsPerBlock + rules.MaxReleasesPerBlock + rules.MaxGridlockPayments
-	if sum > types.MaxLaterOutcomesPerBlock || rules.MaxGridlockPayments < types.MaxMembers {
+	if sum > types.MaxLaterOutcomesPerBlock || rules.MaxGridlockPayments/2 < types.MaxMembers {
 		t.Fatalf("the bounds sum to %d later outcomes, and gridlock resolution takes %d payments", sum, rules.MaxGridlockPayments)
 	}
 }

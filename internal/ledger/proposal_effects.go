@@ -51,6 +51,10 @@ func (e *Execution) planOwnerKeyReplacement(member *Member, key types.PublicKey)
 	applyChange, outcome := e.planKeyChange(member, change)
 	return func() {
 		if applyChange(); isNewKey {
+			if e.rules.ClearsDecryptionKey {
+				// A thief of the replaced key may have set it.
+				registry.editMember(member.Name).DecryptionKey = types.PublicKey{}
+			}
 			for _, other := range registry.listOwnerKeyProposals(member.Name) {
 				registry.closeProposal(other.Number, ProposalCanceled)
 			}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
 	"marlowe.example/marrow/internal/base/assert"
@@ -48,7 +50,11 @@ func (e *Execution) resolveGridlock() {
 			if e.isExpired(record.deadline) || record.amount > maxAmount {
 				break
 			}
-			payments = append(payments, gridlock.Payment{Payee: positions[record.payee], Amount: record.amount})
+			payment := gridlock.Payment{Payee: positions[record.payee], Amount: record.amount}
+			if record.payee == record.payer && e.rules.RequiresFundsForOwnAccount {
+				payment.Payee = 0
+			}
+			payments = append(payments, payment)
 		}
 		accounts[position+1] = gridlock.Account{Balance: e.view.getValue(registry.getBalanceIndex(prefix.account)), Queue: payments[start:]}
 	}
@@ -86,7 +92,15 @@ func (e *Execution) selectPrefixes() []queuePrefix {
 			demands[memberIndex] = int(usage.queuedCount)
 		}
 	}
-	share, firstRank := computeEqualShare(demands, e.rules.MaxGridlockPayments), 0
+	share, firstRank, hasTurns := computeEqualShare(demands, e.rules.MaxGridlockPayments), 0, false
+	for memberIndex, demand := range demands {
+		hasTurns = hasTurns || min(demand, int(x.usage[memberIndex].queueCount)) > share
+	}
+	// The turns of a payer and its payee may never coincide, so half of the bound is left for the payees' queues.
+	addsPayees := hasTurns && e.rules.MaxGridlockChainLength > 0
+	if addsPayees {
+		share = max(computeEqualShare(demands, e.rules.MaxGridlockPayments/2), 1)
+	}
 	selection := prefixSelection{slots: make([]uint32, 0, min(e.rules.MaxGridlockPayments, x.countRecords()))}
 	for memberIndex, demand := range demands {
 		queueCount := int(x.usage[memberIndex].queueCount)
@@ -100,7 +114,39 @@ func (e *Execution) selectPrefixes() []queuePrefix {
 		selection.addQueues(x, firstRank+firstOffset, selectedCount-wrappedCount, maxLength)
 		firstRank += queueCount
 	}
+	if addsPayees {
+		e.addPayeeHeads(&selection)
+	}
 	return selection.prefixes
+}
+
+// addPayeeHeads follows the first payment of each prefix from payee to payee, and adds the heads of their queues
+// up to Rules.MaxGridlockPayments.
+func (e *Execution) addPayeeHeads(s *prefixSelection) {
+	prefixCount := uint64(len(s.prefixes))
+	isSelected := make(map[accountKey]bool, cap(s.slots))
+	for _, prefix := range s.prefixes {
+		isSelected[prefix.account] = true
+	}
+	// The capacity may not suffice for all chains. Fibonacci hashing gives a start that has no period in common with the turns.
+	const fibonacciMultiplier = 0x9e3779b97f4a7c15
+	firstPosition, _ := bits.Mul64(e.state.height*fibonacciMultiplier, prefixCount)
+	for offset := range prefixCount {
+		slot := s.prefixes[(firstPosition+offset)%prefixCount].slots[0]
+		for range min(e.rules.MaxGridlockChainLength, e.rules.MaxGridlockPayments-len(s.slots)) {
+			payee := e.view.readRecord(slot).payee
+			if isSelected[payee] || e.state.registry.Members[payee.getMemberIndex()].IsSuspended {
+				break
+			}
+			head, hasQueue := e.state.open.findHead(payee)
+			if !hasQueue {
+				break
+			}
+			slot, isSelected[payee], s.slots = head.slot, true, append(s.slots, head.slot)
+			s.prefixes = append(s.prefixes, queuePrefix{account: payee, slots: s.slots[len(s.slots)-1:]})
+		}
+	}
+	slices.SortFunc(s.prefixes, func(left, right queuePrefix) int { return cmp.Compare(left.account, right.account) })
 }
 
 // prefixSelection has prefixes by ascending account. Their slots are parts of slots, which never grows beyond its capacity.

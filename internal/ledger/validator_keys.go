@@ -23,6 +23,16 @@ func (r *Registry) FindDepositHolder(index types.NodeID) *Validator {
 	return validator
 }
 
+// FindLastHolder is FindDepositHolder, except that it also follows a canceled key after its release.
+func (r *Registry) FindLastHolder(index types.NodeID) *Validator {
+	holder := r.FindDepositHolder(index)
+	// Only a canceled key is withdrawn without a payout.
+	if holder != nil && holder.Status == StatusWithdrawn && holder.PayoutHeight == 0 {
+		return r.FindDepositHolder(holder.Successor)
+	}
+	return holder
+}
+
 // findPredecessor returns the validator that a pending one will replace, or nil.
 func (r *Registry) findPredecessor(pending *Validator) *Validator {
 	if pending == nil || pending.Status != StatusPending || pending.Bonded > 0 {

@@ -24,6 +24,18 @@ func (f *fixture) replaceVoteKey(memberIndex int, validator types.NodeID) types.
 	return successor
 }
 
+func TestCanceledKeyLeadsToItsPenaltyAfterItsRelease(t *testing.T) {
+	f := newFixture(t, testnet.Config{Stakes: []uint64{10, 10, 100, 100, 100, 100}})
+	canceled := f.registerSuccessor(0, 0)
+	f.assertOperation(1, newWithdrawal(1, 0), settled)
+	f.slashValidators(canceled)
+	f.advanceTo(f.getValidator(canceled).ReleaseHeight + 1)
+	registry := f.Ledger.Registry()
+	assertEqual(t, "penalty of the canceled key", registry.FindLastHolder(canceled).Penalty.Amount, 10)
+	assertEqual(t, "status of the other validator", f.getValidator(1).Status, ledger.StatusWithdrawn)
+	assertEqual(t, "penalty of the key that is paid out", registry.FindLastHolder(1).Penalty, nil)
+}
+
 func TestVoteKeyIsReplacedWithoutASecondDeposit(t *testing.T) {
 	f := newFixture(t, testnet.Config{Stakes: []uint64{100, 10}, Balance: 1})
 	f.assertOperation(0, newWithdrawal(0, 1), settled)

@@ -59,7 +59,7 @@ func (s *evidenceServer) submitEvidence(r *http.Request, input *apitypes.Evidenc
 		result.Status, result.Validators = string(verdict.Status), slices.Collect(verdict.Validators.All())
 		var holders types.Bitmap
 		for _, validator := range result.Validators {
-			if holder := registry.FindDepositHolder(validator); holder != nil && !holders.Has(holder.Index) {
+			if holder := registry.FindLastHolder(validator); holder != nil && !holders.Has(holder.Index) {
 				holders.Add(holder.Index)
 				result.Penalties = s.appendPenalty(result.Penalties, holder)
 			}
@@ -72,7 +72,7 @@ func (s *evidenceServer) submitEvidence(r *http.Request, input *apitypes.Evidenc
 // of the last penalty, or that of registry if one has no penalty.
 func findNoDepositHeight(registry *ledger.Registry, validators types.Bitmap) (height uint64) {
 	for validator := range validators.All() {
-		holder := registry.FindDepositHolder(validator)
+		holder := registry.FindLastHolder(validator)
 		if holder == nil || holder.Penalty == nil {
 			return registry.Height
 		}
@@ -110,7 +110,7 @@ type validatorInput struct {
 
 func (s *evidenceServer) exportEvidence(ctx context.Context, input *validatorInput) (*types.EvidenceRecord, error) {
 	registry := s.config.Ledger.Registry()
-	validator := registry.FindDepositHolder(types.NodeID(input.Validator))
+	validator := registry.FindLastHolder(types.NodeID(input.Validator))
 	if validator == nil || validator.Penalty == nil {
 		return nil, apitypes.NewProblem(apitypes.CodeNotFound, "validator %d has no penalty at height %d", input.Validator, registry.Height)
 	}

@@ -279,6 +279,13 @@ func (b *Branches) isAmbiguousMember(member []byte) bool {
 
 // isAuthorized reports whether the key and the members of transaction are valid by the other branches too.
 func (b *Branches) isAuthorized(transaction *laterTransaction) bool {
+	// A suspension also stops a payment that is already open, so the slot of its settlement counts.
+	isSuspendedIn := func(header *types.Header) bool {
+		return !transaction.IsOperation && b.isSuspendedElsewhere(transaction.branch, string(transaction.Member), header.Slot)
+	}
+	if isSuspendedIn(transaction.header) {
+		return false
+	}
 	if transaction.signedIn.Height <= b.baseHeight {
 		// All branches have opened this payment.
 		return true
@@ -289,7 +296,7 @@ func (b *Branches) isAuthorized(transaction *laterTransaction) bool {
 		}
 	}
 	signer := memberKey{string(transaction.Member), *transaction.GetMemberKey()}
-	if !transaction.IsOperation && b.isSuspendedElsewhere(transaction.branch, signer.member, transaction.signedIn.Slot) {
+	if isSuspendedIn(transaction.signedIn) {
 		return false
 	}
 	return !b.isAmbiguousMember(transaction.Member) && b.hasAuthority(transaction.branch, signer, transaction.signedIn.Slot)

@@ -551,7 +551,7 @@ func replayBlock(b *types.Block) {
 	if b.Header.Version >= 5 && version5Height.CompareAndSwap(0, height) {
 		logEvent("protocol version 5 from height %d", height)
 	}
-	closeExpiredPayments(height, current.time)
+	closeExpiredPayments(&b.Header, current.time)
 	for index, penalty := range b.Results.Penalties {
 		id := penalty.Validator
 		if !isOffender(id) || penaltyHeights[id] != 0 ||

@@ -214,12 +214,21 @@ func closePayment(payment *item, height uint64, code types.Outcome) *laterOutcom
 }
 
 // closeExpiredPayments starts the replay of a block.
-func closeExpiredPayments(height uint64, blockTime time.Time) {
+func closeExpiredPayments(header *types.Header, blockTime time.Time) {
+	height := header.Height
 	expectedLater = nil
 	for _, payment := range slices.SortedFunc(maps.Values(openPayments), func(a, b *item) int {
 		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), compareArrival(a, b))
 	}) {
 		if isExpired(&payment.Transfer, blockTime) {
+			expectedLater = append(expectedLater, closePayment(payment, height, codeTimedOut))
+		}
+	}
+	// From version 6, the payments of a suspended payer follow. The load suspends one member.
+	for _, payment := range slices.SortedFunc(maps.Values(openPayments), func(a, b *item) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.From.Number, b.From.Number), compareQueueOrder(a, b))
+	}) {
+		if header.Version >= 6 && suspensions[payment.From.Member].getValue(height) == 1 {
 			expectedLater = append(expectedLater, closePayment(payment, height, codeTimedOut))
 		}
 	}
@@ -276,7 +285,7 @@ func replayLaterOutcomes(b *types.Block, leaves map[int][32]byte) {
 			reportViolation("missing release", nil, "height %d: %+v", height, *queue[0])
 		}
 	}
-	expectedLengths := countUnsettledPayments(queues, height)
+	expectedLengths := countUnsettledPayments(queues, &b.Header)
 	for len(remaining) > 0 {
 		if !settleHead() {
 			return
@@ -290,13 +299,19 @@ func replayLaterOutcomes(b *types.Block, leaves map[int][32]byte) {
 }
 
 // countUnsettledPayments returns the length of each queue after the largest prefixes that overdraw no account have settled.
-func countUnsettledPayments(queues map[types.Account][]*item, height uint64) map[types.Account]int {
+func countUnsettledPayments(queues map[types.Account][]*item, header *types.Header) map[types.Account]int {
+	getCredit := func(payment *item) int64 {
+		if header.Version >= 6 && payment.From == payment.To {
+			return 0
+		}
+		return int64(payment.Amount)
+	}
 	positions, counts := map[types.Account]int64{}, map[types.Account]int{}
 	for account, queue := range queues {
-		positions[account] += int64(getAvailable(account, height))
+		positions[account] += int64(getAvailable(account, header.Height))
 		for _, payment := range queue {
 			positions[account] -= int64(payment.Amount)
-			positions[payment.To] += int64(payment.Amount)
+			positions[payment.To] += getCredit(payment)
 		}
 	}
 	for hasChanged := true; hasChanged; {
@@ -306,7 +321,7 @@ func countUnsettledPayments(queues map[types.Account][]*item, height uint64) map
 				counts[account]++
 				last := queue[len(queue)-counts[account]]
 				positions[account] += int64(last.Amount)
-				positions[last.To] -= int64(last.Amount)
+				positions[last.To] -= getCredit(last)
 			}
 		}
 	}

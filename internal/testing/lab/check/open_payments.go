@@ -38,6 +38,7 @@ type openState struct {
 	height      uint64
 	blockTime   types.Deadline
 	closedCount int
+	version     types.ProtocolVersion
 	// timeouts has the later outcomes that precede the block's items, and group those of gridlock resolution.
 	timeouts map[*record.Entry]bool
 	group    []*record.Entry
@@ -65,10 +66,15 @@ func (r *replay) getAvailable(account types.Account) uint64 {
 
 func (r *replay) isExpired(payment *record.Transfer) bool { return payment.Deadline < r.blockTime }
 
+// mustTimeOut reports whether an open payment is past its deadline, or from protocol version 6 has a suspended payer.
+func (r *replay) mustTimeOut(payment *openPayment) bool {
+	return r.isExpired(&payment.Transfer) || (r.version >= 6 && r.shard.isSuspended(payment.From.Member, r.height))
+}
+
 // applyTimeouts starts a block with the timeouts at the start of its later outcomes, which execute before its items.
 func (r *replay) applyTimeouts(block *client.Block, entries []*record.Entry) {
 	r.height, r.blockTime = block.Height, types.Deadline(r.getBlockTime(block.Header.Slot)/1000)
-	r.closedCount, r.resolvedCount, r.group = 0, 0, nil
+	r.version, r.closedCount, r.resolvedCount, r.group = block.Header.Version, 0, 0, nil
 	clear(r.timeouts)
 	var penaltyCount uint32
 	for _, entry := range entries {
@@ -86,7 +92,7 @@ func (r *replay) applyTimeouts(block *client.Block, entries []*record.Entry) {
 		r.closedCount = max(r.closedCount, block.Counts.ClosedCount)
 	}
 	for _, payment := range r.openByID {
-		if r.isExpired(&payment.Transfer) && r.closedCount < maxTimeouts {
+		if r.mustTimeOut(payment) && r.closedCount < maxTimeouts {
 			r.openPayments.addViolation("%s has not timed out after its deadline", formatID(&payment.Transfer))
 		}
 	}
@@ -181,7 +187,7 @@ func (r *replay) applyResolution(entry *record.Entry, at position) bool {
 		kind, party = types.ItemQueued, payment.From.Member
 	}
 	expected := byte(codeSettled)
-	if r.isExpired(&payment.Transfer) {
+	if r.mustTimeOut(payment) {
 		expected = codeUnknownPayment
 	} else if payment.Kind != kind || entry.From.Member != party {
 		expected = codeNotAuthorized
@@ -272,7 +278,7 @@ var resolutionCodes = map[types.ItemKind]byte{types.ItemAccept: codeSettled, typ
 func (r *replay) describeWrongOutcome(payment *openPayment, later *record.Entry) string {
 	code, resolution := later.OutcomeCode, payment.resolution
 	switch {
-	case code != codeTimedOut && r.isExpired(&payment.Transfer):
+	case code != codeTimedOut && r.mustTimeOut(payment):
 		return "after its deadline"
 	case later.IsGrouped && (code != codeSettled || payment.Kind != types.ItemQueued):
 		return "in a group"
@@ -280,7 +286,7 @@ func (r *replay) describeWrongOutcome(payment *openPayment, later *record.Entry)
 		return "against its " + resolution.Transfer.Kind.String()
 	case resolution != nil:
 		return ""
-	case code == codeTimedOut && !r.isExpired(&payment.Transfer):
+	case code == codeTimedOut && !r.mustTimeOut(payment):
 		return "before its deadline has passed"
 	case code == codeTimedOut:
 		return ""

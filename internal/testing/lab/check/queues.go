@@ -44,7 +44,7 @@ func (r *replay) countSettleable(queues map[types.Account][]*openPayment) (count
 		netAmounts[account] += int64(r.getAvailable(account))
 		for _, payment := range queue {
 			netAmounts[account] -= int64(payment.Amount)
-			netAmounts[payment.To] += int64(payment.Amount)
+			netAmounts[payment.To] += r.getGroupCredit(payment)
 		}
 		count += len(queue)
 	}
@@ -54,12 +54,20 @@ func (r *replay) countSettleable(queues map[types.Account][]*openPayment) (count
 			for ; netAmounts[account] < 0 && len(queue) > 0; queue, count = queue[:len(queue)-1], count-1 {
 				last := queue[len(queue)-1]
 				netAmounts[account] += int64(last.Amount)
-				netAmounts[last.To] -= int64(last.Amount)
+				netAmounts[last.To] -= r.getGroupCredit(last)
 			}
 			queues[account] = queue
 		}
 	}
 	return count
+}
+
+// getGroupCredit returns what payment adds to its payee's funds in a group. From protocol version 6, it cannot cover itself.
+func (r *replay) getGroupCredit(payment *openPayment) int64 {
+	if r.version >= 6 && payment.From == payment.To {
+		return 0
+	}
+	return int64(payment.Amount)
 }
 
 // applyGroup applies the entries of gridlock resolution at once: all credits, and then all debits.

@@ -1,0 +1,11 @@
+# After all validators were penalized, none could register
+
+**Found by** a tester of version 5 (`slashing/fully-slashed-set-cannot-be-replaced`). Blocks continued, but each registration stayed `pending`.
+
+**Cause.** An owner's operation needs a keeper, and a penalized node is none. So no member had a keeper, and the archive nodes change only with the set.
+
+**Fix.** In version 6, `register_validator` needs no keeper while no validator has stake. Counting the last set's attestations would have failed if the archive nodes were penalized before it.
+
+**Cost.** In that state, a member that signs a registration with an ID that the ledger has forgotten can give it a second outcome, if the node that it asks lacks the history. No transfer can settle then.
+
+**Test.** `TestOnlyARegistrationWithoutAnyStakeNeedsNoKeeper`, with two mutants.
