@@ -26,6 +26,14 @@ func (r *Range) Code(c *codec.Coder) {
 	}
 }
 
+// FormatText returns "3 to 5", or "3" for a single number.
+func (r Range) FormatText() string {
+	if r.First == r.Last {
+		return fmt.Sprint(r.First)
+	}
+	return fmt.Sprintf("%d to %d", r.First, r.Last)
+}
+
 // IsEmpty reports whether r has no numbers.
 func (r Range) IsEmpty() bool { return r.First > r.Last }
 

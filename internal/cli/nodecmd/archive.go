@@ -50,11 +50,7 @@ func convertHeights(heights interval.Set) []heightRange {
 func describeHeights(problem string, ranges []heightRange) error {
 	var parts []string
 	for _, heights := range ranges[:min(len(ranges), maxPrintedRanges)] {
-		if heights.First == heights.Last {
-			parts = append(parts, fmt.Sprint(heights.First))
-		} else {
-			parts = append(parts, fmt.Sprintf("%d to %d", heights.First, heights.Last))
-		}
+		parts = append(parts, interval.Range(heights).FormatText())
 	}
 	if len(ranges) == 0 {
 		return nil

@@ -17,6 +17,7 @@ import (
 	"marlowe.example/marrow/internal/cli/view"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/audit"
+	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/storage/checkpointfile"
@@ -161,10 +162,17 @@ func auditHome(ctx context.Context, a *app.App, auditor audit.Auditor, directory
 		auditor.FetchBlock, auditor.FetchHeader = nil, nil
 		summary, err = auditor.CheckDirectory(ctx, GetStoreDirectory(directory))
 	}
-	if err == nil && summary.BaseHeight > 0 {
+	if err != nil {
+		return nil, err
+	}
+	h := &home.Home{Directory: directory, Genesis: auditor.Genesis}
+	if err := rollback.CheckRestore(h, summary.Height); err != nil {
+		a.PrintNote("Warning: %s: %v", directory, err)
+	}
+	if summary.BaseHeight > 0 {
 		a.PrintNote("%s has pruned its old blocks. To replay those too, pass --node with the URL of any running node.", directory)
 	}
-	return summary, err
+	return summary, rollback.CheckTrustedHeight(h, auditor.Scheme, summary.Height)
 }
 
 // FindHalt returns the halt of homes with the lowest disputed height, or nil.

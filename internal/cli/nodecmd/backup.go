@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -137,6 +138,9 @@ func newBackupProgress(a *app.App) backup.ProgressFunc {
 func formatMegabytes(sizeBytes int64) string { return fmt.Sprintf("%.2f MB", float64(sizeBytes)/1e6) }
 
 func printBackup(a *app.App, title string, manifest *backup.Manifest, warnings, replaced []string) error {
+	for _, gap := range manifest.Gaps {
+		warnings = append(slices.Clip(warnings), "the backup is incomplete: "+gap)
+	}
 	result := backupResult{
 		CreatedAt: manifest.CreatedAt, GenesisHash: manifest.GenesisHash, HasData: manifest.HasData,
 		Height: manifest.Height, FileCount: len(manifest.Files), SizeBytes: manifest.CountBytes(),
@@ -170,6 +174,7 @@ func reportBackup(a *app.App, title string, manifest *backup.Manifest) error {
 	if err := printBackup(a, title, manifest, manifest.Omissions, nil); err != nil || len(manifest.Damage) == 0 {
 		return err
 	}
-	return errors.New("the backup is an exact copy of damaged data: a restored node needs its peers to repair that. " +
-		"Check the node's disk, and take another backup once the node has repaired itself")
+	return errors.New("the backup is an exact copy of damaged data. Check the node's disk, and keep the earlier backups. " +
+		"Copy a damaged key or genesis file from one of them. The node repairs other files at its next daily check or start: " +
+		"then take another backup")
 }

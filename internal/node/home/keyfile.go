@@ -56,6 +56,24 @@ func ParseKeyFile(data []byte) (*KeyFile, error) {
 	return file, nil
 }
 
+// CheckKeyFile returns the public key of the Ed25519 or BLS key file at path. It needs no passphrase,
+// so it compares only an unencrypted secret with that key.
+func CheckKeyFile(path, scheme string) (publicKey string, _ error) {
+	file, err := ParseFile(path, ParseKeyFile)
+	switch {
+	case err != nil:
+		return "", err
+	case file.Scheme != scheme:
+		err = fmt.Errorf("%s: key scheme is %q, expected %q", path, file.Scheme, scheme)
+	case file.SecretKey == "":
+	case scheme == SchemeBLS:
+		_, err = ReadValidatorKey(path)
+	default:
+		_, err = ReadSigningKey(path)
+	}
+	return file.PublicKey, err
+}
+
 // ReadSigningKey reads an Ed25519 key: an owner, payment or transport key.
 func ReadSigningKey(path string) (*ed25519.PrivateKey, error) {
 	return readKey(path, SchemeEd25519, func(seed [32]byte) (*ed25519.PrivateKey, error) {

@@ -84,7 +84,7 @@ type Summary struct {
 	Height uint64     `json:"height"`
 	Hash   types.Hash `json:"hash"`
 	// BaseHeight is 0, or for a pruned store the height of the snapshot that the
-	// replay started from. Up to it, only the retained headers, votes and proofs were checked.
+	// replay started from. Up to it, the retained blocks and proofs were checked, but not executed.
 	BaseHeight uint64 `json:"base_height"`
 	// EntryCounts counts the replayed entries by kind.
 	EntryCounts map[types.EntryKind]uint64 `json:"entry_counts"`
@@ -96,7 +96,13 @@ type Summary struct {
 
 // CheckDirectory replays the store in directory. It checks certificates,
 // signatures, results, state roots, the supply, and entries against balances.
+// If data is unreadable, its error names all of it.
 func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summary, error) {
+	summary, err := a.replayDirectory(ctx, directory)
+	return summary, a.explainFailure(ctx, directory, err)
+}
+
+func (a *Auditor) replayDirectory(ctx context.Context, directory string) (*Summary, error) {
 	if err := a.Genesis.VerifyPossession(a.Scheme); err != nil {
 		return nil, err
 	}
@@ -108,9 +114,12 @@ func (a *Auditor) CheckDirectory(ctx context.Context, directory string) (*Summar
 	if err := history.CheckTip(); err != nil {
 		return nil, err
 	}
+	if len(listSnapshotDamage(history.Store)) > 0 {
+		return nil, fmt.Errorf("a snapshot: %w", blockstore.ErrNotFound)
+	}
 	state, err := a.openLedger(history)
 	if err == nil && history.PrunedHeight() > 0 && a.FetchBlock == nil {
-		err = restoreOldestSnapshot(history, state)
+		err = restoreSnapshot(history, state, history.ListSnapshots()[0])
 	}
 	if err != nil {
 		return nil, err

@@ -54,7 +54,7 @@ func TestReplayFromSnapshotPasses(t *testing.T) {
 	side.AppendSteps(forktest.Step{}, forktest.Step{})
 	state := testnet.Must(ledger.New(auditor.Genesis, auditor.Scheme))
 	history := &blockstore.View{Store: side.Store}
-	testnet.Must(0, restoreOldestSnapshot(history, state))
+	testnet.Must(0, restoreSnapshot(history, state, snapshot.Height))
 	if summary, err := auditor.replayHistory(t.Context(), history, state); err != nil || summary.BaseHeight != 24 || summary.EntryCounts[types.EntryTransfer] != 2 {
 		t.Fatalf("summary is %+v with error %v, expected 2 transfers after base height 24", summary, err)
 	}

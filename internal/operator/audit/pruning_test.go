@@ -89,6 +89,7 @@ func TestPrunedNodeServesReceiptsRestartsAndPassesTheAudit(t *testing.T) {
 	n := newPrunedNode()
 	n.checkReceipts(t)
 	n.closeFiles()
+	n.checkDamagedCopies(t)
 
 	auditor := &Auditor{FS: n.fs, Genesis: n.Genesis, Scheme: n.Scheme}
 	if summary, err := auditor.CheckDirectory(t.Context(), "blocks"); err != nil || summary.BaseHeight != 2200 || summary.Height != finalHeight {

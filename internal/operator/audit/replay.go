@@ -77,14 +77,6 @@ func (r *replay) skipPrunedHeaders() (uint64, error) {
 	return height, nil
 }
 
-func restoreOldestSnapshot(history *blockstore.View, state *ledger.Ledger) error {
-	heights := history.ListSnapshots()
-	if len(heights) == 0 {
-		return fmt.Errorf("blocks up to height %d are pruned, and there is no snapshot", history.PrunedHeight())
-	}
-	return restoreSnapshot(history, state, heights[0])
-}
-
 // restoreSnapshot checks the snapshot against the next finalized header, and not
 // against the root in its own file.
 func restoreSnapshot(history *blockstore.View, state *ledger.Ledger, height uint64) error {
@@ -142,7 +134,8 @@ func (a *Auditor) newReplay(history *blockstore.View, state *ledger.Ledger) (*re
 
 func (r *replay) checkBlock(height uint64) error {
 	readBlock, isReplayed := r.history.ReadBlockWithoutBody, height > r.summary.BaseHeight
-	if isReplayed {
+	hasBody := isReplayed || height > r.history.PrunedHeight()
+	if hasBody {
 		readBlock = r.readBlock
 	}
 	block, err := readBlock(height)
@@ -156,10 +149,10 @@ func (r *replay) checkBlock(height uint64) error {
 		return fmt.Errorf("header %d has votes_hash %v, but the stored votes have the hash %v", height, block.Header.VotesHash, votesHash)
 	}
 	r.summary.Height, r.summary.Hash = height, block.Header.Hash()
-	if err := r.checkProofs(&block.Header); err != nil || !isReplayed {
+	if err := r.checkProofs(&block.Header); err != nil || !hasBody {
 		return err
 	}
-	if err := block.CheckBody(); err != nil {
+	if err := block.CheckBody(); err != nil || !isReplayed {
 		return err
 	}
 	if err := r.replayer.ApplyBlock(block); err != nil {

@@ -126,7 +126,7 @@ func (c *creation) writeBackup(ctx context.Context) (*Manifest, error) {
 	if err := verifyFiles(ctx, manifest.Files, c.locateOutput, c.OnProgress); err != nil {
 		return nil, fmt.Errorf("read the backup back: %w", err)
 	}
-	if err := manifest.inspectData(ctx, c.OutputDirectory, c.home.Genesis); err != nil {
+	if err := manifest.inspectCopy(ctx, &home.Home{Directory: c.OutputDirectory, Genesis: c.home.Genesis}); err != nil {
 		return nil, err
 	}
 	return manifest, c.commitManifest(manifest)

@@ -13,6 +13,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/storage/recordlog"
@@ -238,7 +239,7 @@ func (r *restoration) stageFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.stageRollbackMarker(ctx); err != nil {
+	if err := errors.Join(r.stageRollbackMarker(ctx), r.stageRestoredHeight(ctx)); err != nil {
 		return err
 	}
 	return r.stageLinks()
@@ -255,6 +256,19 @@ func (r *restoration) stageRollbackMarker(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// stageRestoredHeight replaces the file that the backup has from an earlier restore.
+func (r *restoration) stageRestoredHeight(ctx context.Context) error {
+	if !r.backup.HasData {
+		return nil
+	}
+	path := r.swap.locateStaged(rollback.RestoredHeightPath)
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	_, err := writeFile(ctx, path, strings.NewReader(fmt.Sprint(r.backup.Height)), new(progress))
+	return err
 }
 
 // stageLinks creates all directories before any link, so that nothing is written through a link.

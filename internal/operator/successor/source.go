@@ -17,6 +17,7 @@ import (
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/audit"
+	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -93,7 +94,9 @@ func ShareHeaders(sources []*Source) {
 
 // checkTip fails if the home may have lost its latest blocks, whose transfers and revocations the export would then omit.
 func (s *Source) checkTip() error {
-	if err := s.store.CheckTip(); err != nil {
+	tipHeight := s.GetTipHeight()
+	err := errors.Join(s.store.CheckTip(), rollback.CheckRestore(s.home, tipHeight), rollback.CheckTrustedHeight(s.home, s.Scheme, tipHeight))
+	if err != nil {
 		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks unless it is halted", s.home.Directory, err)
 	}
 	return nil

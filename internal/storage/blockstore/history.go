@@ -17,6 +17,14 @@ func (s *Store) ListMissing() (heights, eras []Range) {
 	return s.state.missingHeights, s.state.missingEras
 }
 
+// GetEndedEras returns the eras that end at or before the tip.
+func (s *Store) GetEndedEras() Range {
+	if count := countEndedEras(new(s.Tip().Header)); count > 0 {
+		return Range{First: 0, Last: count - 1}
+	}
+	return Range{First: 1, Last: 0}
+}
+
 func (p *checkpoint) getMissingSet(key indexKey) *rangeSet {
 	if key.kind == fileEraIndex {
 		return &p.missingEras

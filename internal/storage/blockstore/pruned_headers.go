@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 )
@@ -160,4 +161,18 @@ func (s *Store) ReadProvenHeader(height uint64) (*ProvenHeader, error) {
 		return nil, fmt.Errorf("block %d: %w", height, ErrHeaderPruned)
 	}
 	return proven, nil
+}
+
+// ListDamagedPins returns the pruned heights whose pinned headers exist, and are unreadable.
+func (s *Store) ListDamagedPins() (damaged interval.Set, _ error) {
+	if !s.hasPinnedDirectory() {
+		return nil, nil
+	}
+	heights, err := s.listFileNumbers(pinnedDirectory, pinnedExtension)
+	for _, height := range heights {
+		if _, err := s.ReadProvenHeader(height); err != nil && height < s.FirstHeaderHeight() {
+			damaged = damaged.Add(interval.New(height, height))
+		}
+	}
+	return damaged, err
 }

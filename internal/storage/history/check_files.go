@@ -1,8 +1,11 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,24 +14,34 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// CheckFiles fails if a table that the manifest in directory lists is missing or truncated. It writes
-// nothing, and verifies no page. The index must not be open.
-func CheckFiles(fs vfs.FS, directory string, genesis *types.Genesis) error {
+// CheckFiles reads every page of the tables that the manifest in directory lists, and returns one error for each
+// file with damage that its parity cannot repair. It writes nothing. The index must not be open.
+func CheckFiles(ctx context.Context, fs vfs.FS, directory string, genesis *types.Genesis) (damage []error) {
 	listed, err := readManifest(fs, directory, genesis.Hash(), slog.New(slog.DiscardHandler))
-	if listed == nil {
-		return err
+	if err != nil {
+		return []error{err}
+	} else if listed == nil {
+		return checkAbsentManifest(fs, directory)
 	}
 	for _, r := range slices.Concat(listed.runs[:familyArchived]...) {
-		name := formatTableName(r.fileID)
-		file, err := table.OpenFile(table.FileOptions{FS: fs, Path: fs.PathJoin(directory, name), FileID: r.fileID})
+		file, err := table.OpenFile(r.getFileOptions(fs, directory, true))
 		if err == nil {
-			if r.pageCount > 0 {
-				err = file.ProbePage(r.pageCount - 1)
-			}
+			err = file.VerifyPages(table.Extent{PageCount: r.pageCount}, ctx.Err)
 			file.Release()
 		}
 		if err != nil {
-			return fmt.Errorf("the history index's file %s is missing or truncated", name)
+			damage = append(damage, fmt.Errorf("the history index's file %s, of the heights %d to %d, is missing or damaged",
+				formatTableName(r.fileID), r.heights.First, r.heights.Last))
+		}
+	}
+	return damage
+}
+
+// checkAbsentManifest accepts an index that has not written a manifest yet.
+func checkAbsentManifest(fs vfs.FS, directory string) []error {
+	for _, name := range manifestNames {
+		if _, err := fs.Stat(fs.PathJoin(directory, name)); !errors.Is(err, os.ErrNotExist) {
+			return []error{errors.New("the history index has no intact manifest")}
 		}
 	}
 	return nil

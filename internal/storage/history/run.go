@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/storage/archive"
@@ -113,11 +115,17 @@ func formatTableName(fileID uint64) string { return fmt.Sprintf("%016x%s", fileI
 
 func (x *runFiles) joinPath(name string) string { return x.fs.PathJoin(x.directory, name) }
 
-func (x *runFiles) openFile(r *run, isSequential bool) (*table.File, error) {
-	options := table.FileOptions{FS: x.fs, Path: x.joinPath(formatTableName(r.fileID)), FileID: r.fileID, IsSequential: isSequential}
+func (r *run) getFileOptions(fs vfs.FS, directory string, isSequential bool) table.FileOptions {
+	path := fs.PathJoin(directory, formatTableName(r.fileID))
+	options := table.FileOptions{FS: fs, Path: path, FileID: r.fileID, IsSequential: isSequential}
 	if r.hasParity {
 		options.PageCount = r.pageCount
 	}
+	return options
+}
+
+func (x *runFiles) openFile(r *run, isSequential bool) (*table.File, error) {
+	options := r.getFileOptions(x.fs, x.directory, isSequential)
 	options.OnRepair = func(pageNumber uint64, writeErr error) {
 		x.options.Logger.Warn("reconstructed a damaged page of the history index", "path", options.Path, "page", pageNumber, "write_error", writeErr)
 	}

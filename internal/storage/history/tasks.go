@@ -57,6 +57,7 @@ func (x *Index) listTasks() (tasks []task) {
 	addTask("cannot write the history index", false, x.advanceIndex)
 	mergeFiles := x.newMergeStep(familyIDs, familySegments, familyMemberIDs, familyMemberEntries, familyIDLists)
 	addTask("cannot merge history index files", false, mergeFiles)
+	addTask("cannot read a history index file", false, (&tableScrubber{catalog: x.catalog}).runStep)
 	if x.options.Retention > 0 {
 		pruneNextGroup := (&archiver{Index: x}).pruneNextGroup
 		addTask("cannot archive or prune old blocks, so they stay on the disk", hasArchive, pruneNextGroup)

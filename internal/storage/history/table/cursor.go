@@ -65,6 +65,18 @@ func (r Reader) appendBytes(data []byte, extent Extent) ([]byte, error) {
 }
 
 // cursorPool saves a lookup the allocation of a buffer per read.
+// VerifyPages reads and repairs the pages of extent. It calls yield between steps, and stops if that fails.
+func (r Reader) VerifyPages(extent Extent, yield func() error) (err error) {
+	cursor := r.acquireCursor()
+	defer cursor.release()
+	for cursor.reset(extent); cursor.remaining.PageCount > 0 && err == nil; {
+		if err = cursor.advancePage(); err == nil && cursor.remaining.FirstPage%pagesPerStep == 0 {
+			err = yield()
+		}
+	}
+	return err
+}
+
 var cursorPool = sync.Pool{New: func() any { return new(Cursor) }}
 
 func (r Reader) acquireCursor() *Cursor {

@@ -102,7 +102,8 @@ type FileOptions struct {
 	PageCount uint64
 	// IsSequential enables the kernel's readahead.
 	IsSequential bool
-	// OnRepair is called for each reconstructed page, with the result of rewriting it.
+	// OnRepair is called for each reconstructed page, with the result of rewriting it. If it is nil,
+	// the file is never written.
 	OnRepair func(pageNumber uint64, writeErr error)
 }
 
@@ -160,7 +161,9 @@ func (f *File) repairPage(page []byte, pageNumber uint64) error {
 		subtle.XORBytes(page, page, operand)
 	}
 	writeIdentity(page, f.FileID, pageNumber)
-	f.options.OnRepair(pageNumber, f.rewritePage(slices.Clone(page), pageNumber))
+	if f.options.OnRepair != nil {
+		f.options.OnRepair(pageNumber, f.rewritePage(slices.Clone(page), pageNumber))
+	}
 	return nil
 }
 

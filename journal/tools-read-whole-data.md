@@ -1,0 +1,14 @@
+# `backup`, `audit` and `genesis export` passed data that they had not read
+
+**Found by** a tester of version 5, in four cases under `operator/`.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `backup-passes-damaged-data` | The backup parsed no key, dropped the error of an era proof, and probed one page per table. | It reads keys, the checkpoint, genesis files, era proofs, pinned headers and every page. A pruned store needs a snapshot. | `TestBackupNamesDamagedKeysAndGenesisFiles`, `TestInspectionNamesDamagedBlocksAndEraProofs` |
+| `backup-hides-missing-blocks` | It skipped what the store lists as missing. | It reads those heights too. The manifest has the absent ones, and `backup` and `restore` warn. | The second of those |
+| `audit-passes-damaged-retained-blocks` | Below the snapshot, the audit read only headers. | It checks every retained body and snapshot. After a failed read it names all unreadable heights, with the backup's code. | `TestPrunedNodeServesReceiptsRestartsAndPassesTheAudit` |
+| `export-accepts-restored-home` | The export asked only the block store, which a restore leaves consistent. | It refuses a rollback marker, and a trusted checkpoint above the tip. An observer has no marker, so a restore also records its height. | `TestExportRefusesAHomeThatWasRolledBack` |
+
+An incomplete backup exits with 0: the copy is exact and restorable, and an archive node's backfill takes days. The audit fails for a checkpoint above the tip, which proves a loss, and only warns of a restore.
+
+**Remains.** An encrypted key has no checksum outside its encryption, so a changed character of its ciphertext shows only with the passphrase. The vote index and the watermarks are copied, but not parsed.
