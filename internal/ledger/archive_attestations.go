@@ -101,15 +101,37 @@ func (r *Registry) GetPrunableHeight(firstHeight, slot uint64) uint64 {
 	return lastHeight
 }
 
+// GetPrunableHeightWithout is GetPrunableHeight as if the node with id had attested nothing.
+func (r *Registry) GetPrunableHeightWithout(id types.NodeID, firstHeight, slot uint64) uint64 {
+	lastHeight, _ := r.findAttestedHeight(r.ArchiveNodes, firstHeight, slot, id)
+	return lastHeight
+}
+
+// HasTooFewStores reports whether so many of ArchiveNodes attest the same stores that no block can become prunable.
+func (a *ArchiveState) HasTooFewStores() bool {
+	storeCount, isCounted := 0, map[types.StoreID]bool{}
+	for _, node := range a.ArchiveNodes {
+		if record := a.FindArchiveRecord(node.Node); record == nil {
+			storeCount++
+		} else if !isCounted[record.Store] {
+			storeCount, isCounted[record.Store] = storeCount+1, true
+		}
+	}
+	return storeCount < CountRequiredStores(a.ArchiveNodes)
+}
+
 // findAttestedHeight is GetPrunableHeight for nodes. hasQuorum is false if too few stores are attested at all.
 func (r *Registry) findAttestedHeight(
-	nodes []types.ArchiveNode, firstHeight, slot uint64,
+	nodes []types.ArchiveNode, firstHeight, slot uint64, ignored ...types.NodeID,
 ) (lastHeight uint64, hasQuorum bool) {
 	var stores []types.StoreID
 	var lastHeights []uint64
 	for _, node := range nodes {
 		record := r.FindArchiveRecord(node.Node)
 		_, isActing := r.FindActingNode(node.Node)
+		if slices.Contains(ignored, node.Node) {
+			continue
+		}
 		if record == nil || !isActing || max(slot, r.Slot) >= record.ExpirySlot || record.FirstHeight > firstHeight {
 			continue
 		}

@@ -24,7 +24,7 @@ func (n *node) openHistory(inheritedIDs *usedids.Set) (*history.Index, error) {
 		Network: network, Headers: r.Headers, NodeKey: n.home.TransportKey.PublicKey(),
 		Yield: n.yieldToConsensus, Logger: n.options.Logger, InheritedIDs: inheritedIDs,
 		FetchBlock: n.fetchArchivedBlock, RestoreBody: r.Store.RestoreBody,
-		Retention: config.Retention.Duration, Archive: remote, GetMember: n.findOwnMember,
+		Retention: config.Retention.Duration, Archive: remote, ArchiveLocation: config.Archive, GetMember: n.findOwnMember,
 		KeepsAllIDs: config.KeepsAllIDs,
 	}
 	directory := filepath.Join(n.home.DataDirectory(), home.HistoryDirectory)

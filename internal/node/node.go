@@ -203,7 +203,7 @@ func (n *node) serve(index *history.Index) error {
 	r.Chain.Subscribe(submissions.HandleFinalized)
 	serveLookups(r.Resolver, r.Keeper.SelectShard, submissions.ServeLookup)
 	n.exchange.serveBlocks(index.ReadOwnBlock, archivenet.NewServer(index.AnswerQuery).Serve, r.Keeper.SelectShard)
-	r.AttestArchive(index.GetAttestation, n.home.Config.FailureDomain)
+	r.AttestArchive(index, n.home.Config.FailureDomain)
 
 	token, tokenErr := n.home.ReadAPIToken()
 	tlsConfig, tlsErr := n.home.LoadAPITLS(n.options.Logger)

@@ -22,3 +22,22 @@ func TestUnchangedAttestationIsRenewedAfterSixHours(t *testing.T) {
 		}
 	}
 }
+
+func TestAttestationIsPendingUntilItIsIncludedOrExpired(t *testing.T) {
+	c := testchain.New(testnet.New(testnet.Config{}))
+	earlier := types.ArchiveAttestation{FirstHeight: 1, LastHeight: 1, Store: types.StoreID{1}}
+	later := types.ArchiveAttestation{FirstHeight: 2, LastHeight: 2, Store: types.StoreID{1}}
+	expiry := c.Genesis.SlotEnd(10)
+	pending := pendingAttestations{{earlier, 1, expiry}, {later, 2, expiry}}
+	c.AppendBlock()
+	c.AppendBlock()
+	registry := c.AppendBlock(c.SignTransaction(c.TransportKeys[0], types.Transaction{
+		Member: "member-0", Expiry: expiry, Operation: types.NewArchiveAttestation(0, later, 2),
+	})).Result.Registry
+	if pending = pending.removeResolved(registry, 0, expiry); len(pending) != 1 || pending[0].ArchiveAttestation != earlier {
+		t.Fatalf("pending are %+v, expected the attestation that the later one has overtaken", pending)
+	}
+	if pending = pending.removeResolved(registry, 0, c.Genesis.SlotEnd(11)); len(pending) > 0 {
+		t.Errorf("pending are %+v after the expiry, expected none", pending)
+	}
+}

@@ -21,10 +21,10 @@ func (s *Server) describeArchiveNodes(status *history.Status, self *types.NodeID
 	if !registry.Rules().HasArchiveNodes {
 		return nil
 	}
-	_, archivedHeight := registry.GetArchivedRange()
+	firstHeight, _ := registry.GetArchivedRange()
 	list := &apitypes.ArchiveNodeList{
 		RequiredStoreCount: ledger.CountRequiredStores(registry.ArchiveNodes),
-		AttestedHeight:     registry.GetPrunableHeight(max(archivedHeight, 1), registry.Slot),
+		AttestedHeight:     registry.GetPrunableHeight(max(firstHeight, 1), registry.Slot),
 		IsOwnNodeListed:    self != nil && registry.MustKeepHistory(*self),
 	}
 	var domains []string

@@ -37,6 +37,9 @@ type Bucket interface {
 	// PutObject atomically and durably creates or replaces an object. It can still read
 	// data after it has returned an error.
 	PutObject(ctx context.Context, name string, data []byte) error
+	// CreateObject is PutObject, but leaves an existing object as it is. Its error matches
+	// errors.ErrUnsupported if the store has no such write.
+	CreateObject(ctx context.Context, name string, data []byte) error
 	// GetRange returns length bytes from offset on, or fewer at the object's end.
 	// For an absent object its error matches fs.ErrNotExist, and for an unreadable one ErrDamaged.
 	GetRange(ctx context.Context, name string, offset, length int) ([]byte, error)
@@ -112,11 +115,18 @@ func (a *Archive) storeObject(ctx context.Context, name string, data []byte) err
 		} else if !errors.Is(err, ErrDamaged) || writeCount == maxAttempts {
 			return err
 		}
-		err = a.sendRequest(ctx, len(data), func(ctx context.Context) error { return a.bucket.PutObject(ctx, a.prefix+name, data) })
-		if err != nil {
-			return fmt.Errorf("write %s to the archive: %w", name, err)
+		if err := a.writeObject(ctx, name, data); err != nil {
+			return err
 		}
 	}
+}
+
+func (a *Archive) writeObject(ctx context.Context, name string, data []byte) error {
+	err := a.sendRequest(ctx, len(data), func(ctx context.Context) error { return a.bucket.PutObject(ctx, a.prefix+name, data) })
+	if err != nil {
+		return fmt.Errorf("write %s to the archive: %w", name, err)
+	}
+	return nil
 }
 
 // checkPartialRead fails unless the store serves a range inside an object that has data, as receipts need.

@@ -58,8 +58,23 @@ func (b directoryBucket) runCall(ctx context.Context, call func() ([]byte, error
 }
 
 func (b directoryBucket) PutObject(ctx context.Context, name string, data []byte) error {
-	_, err := b.runCall(ctx, func() ([]byte, error) { return nil, b.writeFile(name, data) })
+	_, err := b.runCall(ctx, func() ([]byte, error) { return nil, b.writeFile(name, data, b.fs.Rename) })
 	return err
+}
+
+func (b directoryBucket) CreateObject(ctx context.Context, name string, data []byte) error {
+	_, err := b.runCall(ctx, func() ([]byte, error) { return nil, b.writeFile(name, data, b.renameIfAbsent) })
+	return err
+}
+
+func (b directoryBucket) renameIfAbsent(temporaryPath, path string) error {
+	// link(2) fails with EPERM on a file system without hard links.
+	if err := b.fs.Link(temporaryPath, path); errors.Is(err, fs.ErrPermission) {
+		return errors.ErrUnsupported
+	} else if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return b.fs.Remove(temporaryPath)
 }
 
 func (b directoryBucket) GetRange(ctx context.Context, name string, offset, length int) ([]byte, error) {
@@ -89,7 +104,7 @@ func (b directoryBucket) selectDirectoryMode() fs.FileMode {
 	return 0o700
 }
 
-func (b directoryBucket) writeFile(name string, data []byte) error {
+func (b directoryBucket) writeFile(name string, data []byte, rename func(temporaryPath, path string) error) error {
 	path := b.fs.PathJoin(b.root, name)
 	if err := b.checkRoot(); err != nil {
 		return err
@@ -105,7 +120,7 @@ func (b directoryBucket) writeFile(name string, data []byte) error {
 	}
 	_, err = file.WriteAt(data, 0)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = b.fs.Rename(temporaryPath, path)
+		err = rename(temporaryPath, path)
 	}
 	if err != nil {
 		return errors.Join(err, b.fs.Remove(temporaryPath))

@@ -83,8 +83,25 @@ func newS3Bucket(config S3Config, transport http.RoundTripper) (Bucket, error) {
 }
 
 func (b *s3Bucket) PutObject(ctx context.Context, name string, data []byte) error {
+	return b.putWithOptions(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (b *s3Bucket) CreateObject(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := b.putWithOptions(ctx, name, data, options)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		return nil
+	case http.StatusNotImplemented:
+		return errors.ErrUnsupported
+	}
+	return err
+}
+
+func (b *s3Bucket) putWithOptions(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	// With the MD5 the server refuses a body that was damaged in transit. Object Lock requires it.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options.DisableMultipart, options.SendContentMd5 = true, true
 	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	return err
 }

@@ -5,6 +5,7 @@ package archivenet
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"marlowe.example/marrow/internal/base/interval"
@@ -48,6 +49,10 @@ type Role struct {
 	Archived interval.Range
 	// Attested is the range of the node's own latest attestation.
 	Attested interval.Range
+	// HasTooFewStores is set if so many archive nodes share buckets that no block can become prunable.
+	HasTooFewStores bool
+	// Height is that of the finalized state.
+	Height uint64
 }
 
 // NoRole is the Role of a node whose network has no archive nodes.
@@ -56,25 +61,45 @@ var NoRole = Role{Archived: interval.New(1, 0), Attested: interval.New(1, 0)}
 // GetRole does no I/O.
 func (c *Client) GetRole() Role {
 	registry, role := c.config.GetRegistry(), NoRole
-	self, isRegistered := registry.FindNodeByKey(c.config.TransportKey)
-	if _, isActing := registry.FindActingNode(self.ID); !isRegistered || !isActing {
+	if self, isActing := c.findOwnNode(registry); !isActing {
 		role.IsUnknown = registry.Rules().HasArchiveNodes
 	} else {
-		// A pending successor usually runs on the disk of the validator that it replaces.
-		if holder := registry.FindDepositHolder(self.ID); holder != nil && registry.MustKeepHistory(holder.Index) {
-			self.ID = holder.Index
-		}
-		role.MustKeepHistory = registry.MustKeepHistory(self.ID)
-		if record := registry.FindArchiveRecord(self.ID); record != nil {
+		role.MustKeepHistory = registry.MustKeepHistory(self)
+		role.HasTooFewStores = role.MustKeepHistory && registry.HasTooFewStores()
+		if record := registry.FindArchiveRecord(self); record != nil {
 			role.Attested = interval.New(record.FirstHeight, record.LastHeight)
 		}
 	}
 	if firstHeight, lastHeight := registry.GetArchivedRange(); firstHeight > 0 {
 		role.Archived = interval.New(firstHeight, lastHeight)
 	}
-	role.HasArchiveNodes = registry.Rules().HasArchiveNodes
+	role.HasArchiveNodes, role.Height = registry.Rules().HasArchiveNodes, registry.Height
 	role.MustKeepAllIDs = role.MustKeepHistory || (c.config.HasVoteKey && registry.Rules().ChecksForgottenIDs)
 	return role
+}
+
+func (c *Client) findOwnNode(registry *ledger.Registry) (id types.NodeID, isActing bool) {
+	self, isRegistered := registry.FindNodeByKey(c.config.TransportKey)
+	_, isActing = registry.FindActingNode(self.ID)
+	// A pending successor usually runs on the disk of the validator that it replaces.
+	if holder := registry.FindDepositHolder(self.ID); holder != nil && registry.MustKeepHistory(holder.Index) {
+		self.ID = holder.Index
+	}
+	return self.ID, isRegistered && isActing
+}
+
+// AssessWithdrawal reports whether enough stores attest heights without the own one, and counts the archive
+// nodes after the own one in the list that attest only later heights.
+func (c *Client) AssessWithdrawal(heights interval.Range) (isRedundant bool, laterWithdrawalCount uint64) {
+	registry := c.config.GetRegistry()
+	self, _ := c.findOwnNode(registry)
+	ids := registry.ListArchiveNodeIDs()
+	for _, id := range ids[slices.Index(ids, self)+1:] {
+		if record := registry.FindArchiveRecord(id); record != nil && record.FirstHeight > heights.First {
+			laterWithdrawalCount++
+		}
+	}
+	return registry.GetPrunableHeightWithout(self, heights.First, c.config.GetSlot()) >= heights.Last, laterWithdrawalCount
 }
 
 // GetPrunableHeight returns the last height of the blocks from firstHeight on that enough archive nodes attest now.

@@ -87,6 +87,8 @@ type Options struct {
 	Retention time.Duration
 	// Archive, unless nil, receives blocks before they are pruned, and then serves them.
 	Archive *archive.Archive
+	// ArchiveLocation is the URL or the path of Archive. At another one, the node takes its archive for another store.
+	ArchiveLocation string
 	// Network, unless nil, reaches the archive nodes. Without them, only a node with an Archive prunes.
 	Network Network
 	// Headers, unless nil, prunes the headers of the source and fetches them, if there is a Network.

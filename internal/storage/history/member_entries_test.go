@@ -105,3 +105,5 @@ func TestLostEntriesOfTheOwnMemberAreNeverOmitted(t *testing.T) {
 		requireError(t, err, ErrUnavailable)
 	}
 }
+
+func (unreachableNetwork) AssessWithdrawal(interval.Range) (bool, uint64) { return true, 0 }

@@ -16,6 +16,7 @@ import (
 type Network interface {
 	GetRole() archivenet.Role
 	GetPrunableHeight(firstHeight uint64) uint64
+	AssessWithdrawal(heights interval.Range) (isRedundant bool, laterWithdrawalCount uint64)
 	ListAttestations() []ledger.ArchiveRecord
 	FetchFrom(ctx context.Context, node types.NodeID, query []byte, verify func([]byte) error) error
 	FetchVerified(ctx context.Context, query []byte, verify func([]byte) error) error
@@ -62,10 +63,9 @@ type remoteState struct {
 	lastBlock                           atomic.Pointer[types.Block]
 	outcomes                            *lru.Cache[Position, Outcome]
 	memberImportFailure, unpruneFailure lastFailure
-	// withdrawnHeight is the highest height that an archive node with a full disk leaves out of its attestation, or 0.
-	withdrawnHeight atomic.Uint64
-	readBack        readBack
-	sampler         sampler
+	withdrawal                          withdrawal
+	readBack                            readBack
+	sampler                             sampler
 }
 
 // addNetworkTasks is a part of listTasks.

@@ -38,6 +38,8 @@ type clusterNode struct {
 	isDown       bool
 	// editReply, unless nil, changes the node's answers to queries.
 	editReply func(query, reply []byte) []byte
+	// pendingHeights are those of an attestation that no block includes.
+	pendingHeights interval.Set
 	// queryCounts counts the node's own requests by kind.
 	queryCounts map[queryKind]int
 }
@@ -145,6 +147,9 @@ func (c *archiveCluster) runRound() (hasAttested bool) {
 		for range c.Ledger.Registry().Rules().SignalIntervalBlocks {
 			c.AppendBlock()
 		}
+	}
+	for _, n := range c.nodes {
+		n.SetPendingHeights(n.pendingHeights)
 	}
 	return len(batches) > 0
 }

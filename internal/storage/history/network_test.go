@@ -238,13 +238,10 @@ func TestArchiveNodeAttestsOnlyWhatItCanRead(t *testing.T) {
 	c.requireAttested(2, 1, 0)
 
 	// The bucket is emptied. The node has the blocks above pruned on its disk, and no source of the others.
-	store := c.Ledger.Registry().FindArchiveRecord(0).Store
 	clear(bucket.objects)
-	c.nodes[0].reopenIndex()
+	c.nodes[0].confirmStore()
 	c.runUntilIdle()
-	if c.requireAttested(0, pruned+1, lastGroupEnd); c.Ledger.Registry().FindArchiveRecord(0).Store == store {
-		t.Errorf("the emptied bucket keeps the store ID %v", store)
-	}
+	c.requireAttested(0, pruned+1, lastGroupEnd)
 }
 
 func TestSharedBucketCountsOnceAndACopiedDiskTwice(t *testing.T) {
@@ -286,17 +283,16 @@ func TestArchiveNodesWithFullDisksLeaveAMajorityOfCopies(t *testing.T) {
 	c.advanceTo(chainLength)
 	for _, n := range c.nodes[:archiveNodeCount] {
 		n.setAvailableMiB(49)
-		n.runUntilIdle()
 	}
-	c.requirePrunedHeights(0, 0, 0, 0, 0, pruned, pruned, pruned)
-	for index, n := range c.nodes[:archiveNodeCount] {
-		n.setAvailableMiB(uint64(49 + 50*min(index/2, 1)))
+	// All withdraw the first group in one block.
+	for range archiveNodeCount * tieBreakBlocks {
+		c.runUntilIdle()
+		c.AppendBlock()
 	}
-	c.runUntilIdle()
 	c.requirePrunedHeights(pruned, pruned, 0, 0, 0, pruned, pruned, pruned)
-	c.nodes[2].setAvailableMiB(49)
-	c.runUntilIdle()
-	c.requirePrunedHeights(pruned, pruned, 0, 0, 0, pruned, pruned, pruned)
+	for node := range types.NodeID(3) {
+		c.requireAttested(2+node, 1, lastGroupEnd)
+	}
 	c.nodes[ordinaryIndex].checkAllReads()
 
 	c.nodes[0].setAvailableMiB(100)

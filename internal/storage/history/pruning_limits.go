@@ -26,14 +26,15 @@ func (x *environment) hasFreeSpace(reserveCount uint64) bool {
 	return err != nil || usage.AvailBytes >= reserveCount*min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
 }
 
-// computePruningLimits also sets withdrawnHeight.
+// computePruningLimits also starts and ends the withdrawal of a group.
 func (x *Index) computePruningLimits() (limits pruningLimits) {
 	if x.remote.readBack.mayBeMisidentified() {
 		return limits
 	}
 	role, firstHeight := x.getRole(), x.source.PrunedHeight()+1
 	expiredHeight, hasArchive := x.source.ComputePrunableHeight(x.options.Retention), x.options.Archive != nil
-	var attestedHeight, withdrawnHeight uint64
+	var attestedHeight uint64
+	isWithdrawing := false
 	if role.HasArchiveNodes {
 		attestedHeight = min(expiredHeight, x.getLastGroupEnd(x.options.Network.GetPrunableHeight(firstHeight)))
 		limits.skipHeight = min(expiredHeight, x.getLastGroupEnd(role.Archived.Last))
@@ -44,33 +45,40 @@ func (x *Index) computePruningLimits() (limits pruningLimits) {
 	case expiredHeight >= firstHeight && !x.hasFreeSpace(1):
 		// The node must keep voting. It deletes only what the others have, so its own attestation must not count.
 		group := alignHeights(firstHeight, x.source.GroupSize())
-		if !role.Attested.Overlaps(group) {
-			limits.deleteHeight = min(attestedHeight, group.Last)
-		}
-		if hasArchive {
-			limits.moveHeight = expiredHeight
+		isWithdrawn := !role.Attested.Overlaps(group)
+		if isWithdrawing = !hasArchive; isWithdrawing {
+			isWithdrawn = x.withdrawGroup(group)
 		} else {
-			withdrawnHeight = group.Last
+			limits.moveHeight = expiredHeight
+		}
+		if isWithdrawn && role.HasArchiveNodes {
+			// The ledger may have advanced since attestedHeight, in which the own attestation still counted.
+			limits.deleteHeight = min(attestedHeight, group.Last, x.getLastGroupEnd(x.options.Network.GetPrunableHeight(firstHeight)))
 		}
 	case !role.MustKeepHistory:
 		limits.moveHeight = expiredHeight
-	case hasArchive:
+	case hasArchive && !role.HasTooFewStores:
 		// Archive nodes that share one bucket keep their disks' copies, because it counts once.
 		limits.moveHeight = attestedHeight
 	default:
 		limits.skipHeight = 0
 	}
 	limits.skipHeight = max(limits.skipHeight, limits.moveHeight)
-	x.remote.withdrawnHeight.Store(withdrawnHeight)
+	if !isWithdrawing {
+		x.remote.withdrawal.setLastHeight(0)
+	}
 	return limits
 }
 
 func (x *environment) needsUnpruning() bool {
-	return x.source.PrunedHeight() > 0 && x.getRole().MustKeepHistory && !x.attestsBucket() && x.hasFreeSpace(2)
+	role := x.getRole()
+	needsDiskCopy := role.MustKeepHistory && (!x.attestsBucket() || role.HasTooFewStores)
+	return x.source.PrunedHeight() > 0 && needsDiskCopy && x.hasFreeSpace(2)
 }
 
-// unpruneLastGroup makes an archive node fetch the newest group that it has pruned, as before it was
-// listed. It first finds a source, because an earlier release may have pruned the group everywhere.
+// unpruneLastGroup makes an archive node fetch the newest group that it has pruned, as before it was listed, or while
+// a shared bucket counted as several stores. It first finds a source, because an earlier release may have
+// pruned the group everywhere.
 func (x *Index) unpruneLastGroup() (hasProgress bool, _ error) {
 	prunedHeight := x.source.PrunedHeight()
 	if prunedHeight == 0 || !x.needsUnpruning() {

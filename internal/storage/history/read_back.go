@@ -1,7 +1,9 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -18,14 +20,16 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	// readBackName is the file of a readBackState. Without it, the node reads all blocks again.
-	readBackName = "read-back"
-	// storeChecksPerGroup is how often the node reads its archive's ID.
-	storeChecksPerGroup = 8
-)
+// readBackName is the file of a readBackState. Without it, the node reads all blocks again.
+const readBackName = "read-back"
 
-var readBackFormat = recordlog.Format{Name: "marrow-read-back", Version: 1, IsReplaceable: true}
+var readBackFormat = recordlog.Format{
+	Name: "marrow-read-back", Version: 2, IsReplaceable: true,
+	// Version 1 has neither a generation nor a location.
+	Migrations: map[uint32]recordlog.Migration{1: func(payload []byte) ([]byte, error) {
+		return slices.Concat(payload, make([]byte, 8+len(types.Hash{}))), nil
+	}},
+}
 
 // readBackState has the heights that an archive node has read back from the store with an ID.
 type readBackState struct {
@@ -34,6 +38,9 @@ type readBackState struct {
 	heights  interval.Set
 	// nodeKey is the transport key with which the node has last been an archive node.
 	nodeKey types.PublicKey
+	// generation is that of the bucket's archive.Identity, and locationHash the SHA-256 of Options.ArchiveLocation.
+	generation   uint64
+	locationHash types.Hash
 }
 
 // getStoreID returns the ID that attestations name. A disk that is copied to another node becomes another store.
@@ -41,11 +48,20 @@ func (s *readBackState) getStoreID() types.StoreID {
 	if s.isBucket {
 		return s.store
 	}
-	hash := types.HashInDomain("disk-store", &readBackState{store: s.store, nodeKey: s.nodeKey})
+	hash := types.HashInDomain("disk-store", &diskCopy{store: s.store, nodeKey: s.nodeKey})
 	return types.StoreID(hash[:len(s.store)])
 }
 
 func (s *readBackState) Code(c *codec.Coder) {
+	(*diskCopy)(s).Code(c)
+	c.Uint64(&s.generation)
+	s.locationHash.Code(c)
+}
+
+// diskCopy has the layout from which the ID of a disk is derived.
+type diskCopy readBackState
+
+func (s *diskCopy) Code(c *codec.Coder) {
 	c.Fixed(s.store[:])
 	c.Bool(&s.isBucket)
 	s.heights.Code(c)
@@ -103,32 +119,55 @@ func (r *readBack) loadState() error {
 	return nil
 }
 
-func (r *readBack) saveState(state readBackState) error {
-	err := recordlog.WriteFile(r.fs, r.joinPath(readBackName), readBackFormat, codec.Encode(&state))
-	if err == nil {
-		r.setState(state, true)
-	}
-	return err
-}
-
-// checkStore starts again without any height if the store is another one.
-func (r *readBack) checkStore() (err error) {
-	current := readBackState{store: r.state.store, isBucket: r.attestsBucket(), nodeKey: r.options.NodeKey}
-	if current.isBucket || r.state.isBucket || current.store == (types.StoreID{}) {
-		binary.BigEndian.PutUint64(current.store[:], r.drawRandom()|1)
-		binary.BigEndian.PutUint64(current.store[8:], r.drawRandom())
-	}
-	if current.isBucket {
-		current.store, err = r.options.Archive.ReadStoreID(r.lifetime, current.store)
-	}
-	if err != nil || (current.store == r.state.store && current.nodeKey == r.state.nodeKey) {
-		r.setState(r.state, err == nil)
+// checkStore saves the heights that the node has read, or none if the store is another one than before the reads.
+func (r *readBack) checkStore(heights interval.Set) error {
+	previous := r.state
+	current, err := r.identifyStore()
+	if err != nil {
+		r.setState(previous, false)
 		return err
 	}
-	if current.store == r.state.store {
-		current.heights = r.state.heights
+	isSameStore := current.store == previous.store && current.generation == previous.generation
+	if isSameStore {
+		current.heights = heights
 	}
-	return r.saveState(current)
+	if !bytes.Equal(codec.Encode(&current), codec.Encode(&previous)) {
+		err = recordlog.WriteFile(r.fs, r.joinPath(readBackName), readBackFormat, codec.Encode(&current))
+	}
+	if err != nil {
+		// A node whose disk is full must still withdraw blocks.
+		r.setState(previous, isSameStore && current.nodeKey == previous.nodeKey)
+		return err
+	}
+	// A store without conditional writes lets another node replace a new ID, so that counts only from the next check.
+	r.setState(current, isSameStore || !current.isBucket)
+	return nil
+}
+
+// identifyStore returns a state without heights.
+func (r *readBack) identifyStore() (readBackState, error) {
+	previous := r.state
+	current := readBackState{store: previous.store, isBucket: r.attestsBucket(), nodeKey: r.options.NodeKey}
+	if !current.isBucket {
+		if previous.isBucket || previous.store == (types.StoreID{}) {
+			current.store = r.drawIdentity().ID
+		}
+		return current, nil
+	}
+	var known types.StoreID
+	if current.locationHash = sha256.Sum256([]byte(r.options.ArchiveLocation)); current.locationHash == previous.locationHash {
+		known = previous.store
+	}
+	identity, err := r.options.Archive.ReadIdentity(r.lifetime, known, r.drawIdentity())
+	current.store, current.generation = identity.ID, identity.Generation
+	return current, err
+}
+
+func (x *environment) drawIdentity() (identity archive.Identity) {
+	binary.BigEndian.PutUint64(identity.ID[:], x.drawRandom()|1)
+	binary.BigEndian.PutUint64(identity.ID[8:], x.drawRandom())
+	identity.Generation = binary.BigEndian.Uint64(identity.ID[:])
+	return identity
 }
 
 // runStep reads back one group, the newest first.
@@ -140,10 +179,10 @@ func (r *readBack) runStep() (hasProgress bool, _ error) {
 		return false, nil
 	}
 	if height := r.PeekCoverage().Height; height >= r.nextCheckHeight {
-		if err := r.checkStore(); err != nil {
+		if err := r.checkStore(r.state.heights); err != nil {
 			return false, err
 		}
-		r.nextCheckHeight = height + max(r.source.GroupSize()/storeChecksPerGroup, 1)
+		r.nextCheckHeight = height + 1
 	}
 	for _, kept := range slices.Backward(r.listKeptHeights()) {
 		if unread := r.state.heights.ListGaps(kept); len(unread) > 0 {
@@ -156,6 +195,9 @@ func (r *readBack) runStep() (hasProgress bool, _ error) {
 
 // readHeights skips a block that is absent or damaged, whose repair the read has started.
 func (r *readBack) readHeights(heights interval.Range) error {
+	if err := r.checkProof(heights.First); err != nil {
+		return err
+	}
 	state, yield := r.state, r.newPacedYield()
 	err := visitNumbers(heights, table.Backward, func(height uint64) error {
 		read := r.source.ReadBlock
@@ -172,7 +214,20 @@ func (r *readBack) readHeights(heights interval.Range) error {
 	if slices.Equal(state.heights, r.state.heights) {
 		return cmp.Or(err, errNoSource)
 	}
-	return cmp.Or(err, r.saveState(state))
+	return cmp.Or(err, r.checkStore(state.heights))
+}
+
+// checkProof fails unless the node can prove the block at height from the latest one, as its receipts need.
+// The other blocks of its group have the same upper path.
+func (r *readBack) checkProof(height uint64) error {
+	if r.options.Headers == nil {
+		return nil
+	}
+	_, err := r.options.Headers.NewPathReader(r.PeekCoverage().Height + 1).ReadPath(height)
+	if isAbsent(err) {
+		return errors.Join(errNoSource, err) // Backfill, or the repair of the history tree, has not finished.
+	}
+	return err
 }
 
 // GetAttestation returns what the node can attest: the highest consecutive heights that it has read back, and is not
@@ -189,12 +244,7 @@ func (x *Index) GetAttestation() (attestation types.ArchiveAttestation, canAttes
 	for _, unread := range state.heights.ListGaps(interval.New(1, x.PeekCoverage().Height)) {
 		heights = heights.Remove(unread)
 	}
-	// The group must leave the attestation before the node can prune it.
-	heights = heights.Remove(interval.New(1, x.remote.withdrawnHeight.Load()))
-	attested := interval.New(1, 0)
-	if len(heights) > 0 {
-		attested = heights[len(heights)-1]
-	}
+	attested := x.remote.withdrawal.selectAttested(heights)
 	attestation.FirstHeight, attestation.LastHeight, attestation.Store = attested.First, attested.Last, state.getStoreID()
 	return attestation, true
 }

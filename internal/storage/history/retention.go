@@ -57,9 +57,9 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 	if group.Last > max(limits.skipHeight, limits.moveHeight, limits.deleteHeight) {
 		return false, nil
 	}
-	if !a.source.MayHaveBodies(group.First) {
+	if a.lacksAllBodies(group) {
 		// After a snapshot sync, most groups were never stored.
-		for group.Last < limits.skipHeight && !a.source.MayHaveBodies(group.Last+1) {
+		for group.Last < limits.skipHeight && a.lacksAllBodies(alignHeights(group.Last+1, a.source.GroupSize())) {
 			group = alignHeights(group.Last+1, a.source.GroupSize())
 		}
 	} else if isSecured, err := a.secureGroup(group, limits); !isSecured {
@@ -71,6 +71,18 @@ func (a *archiver) pruneNextGroup() (hasProgress bool, _ error) {
 	}
 	defer a.dropPrunedRuns()
 	return true, a.source.Prune(group.Last)
+}
+
+// lacksAllBodies reports whether the store never had a body of group. It can have a journal of that group even so,
+// from its first start. A group that is indexed was stored, and may be unreadable only for now.
+func (x *catalog) lacksAllBodies(group interval.Range) bool {
+	if !x.source.MayHaveBodies(group.First) {
+		return true
+	}
+	missing, _ := x.source.ListMissing()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return interval.Set(missing).Covers(group) && !slices.ContainsFunc(x.indexed, group.Overlaps)
 }
 
 // secureGroup saves what the node keeps of the stored blocks of group, and reports whether it is done.

@@ -50,6 +50,26 @@ func (f *nodeFile) readNode(id nodeID) (hash types.Hash, exists bool) {
 	return hash, bytes.Equal(encoded[:readBytes], f.encodeNode(id, hash))
 }
 
+// listAbsentNodes returns the nodes that the file lacks among those that the blocks from firstHeight below
+// endHeight complete. Each follows its descendants.
+func (f *nodeFile) listAbsentNodes(firstHeight, endHeight uint64) (absent []nodeID) {
+	firstIndex := tlog.StoredHashCount(int64(firstHeight >> minStoredLevel))
+	endIndex := max(firstIndex, tlog.StoredHashCount(int64(endHeight>>minStoredLevel)))
+	content := make([]byte, (endIndex-firstIndex)*int64(nodeBytes))
+	if file, err := f.fs.Open(f.path); err == nil {
+		defer file.Close()
+		_, _ = file.ReadAt(content, firstIndex*int64(nodeBytes)) // A short read fails the comparison.
+	}
+	for storedIndex := firstIndex; storedIndex < endIndex; storedIndex, content = storedIndex+1, content[nodeBytes:] {
+		level, index := tlog.SplitStoredHashIndex(storedIndex)
+		id := nodeID{level: level + minStoredLevel, index: uint64(index)}
+		if !bytes.Equal(content[:nodeBytes], f.encodeNode(id, types.Hash(content))) {
+			absent = append(absent, id)
+		}
+	}
+	return absent
+}
+
 func (f *nodeFile) writeNode(id nodeID, hash types.Hash) error {
 	if id.level < minStoredLevel {
 		return nil

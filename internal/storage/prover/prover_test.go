@@ -150,6 +150,43 @@ func TestHistoryPathsSurviveSnapshotSyncAndDamage(t *testing.T) {
 	requirePaths(tipHeight)
 }
 
+// basedBlocks has pruned the headers of base.
+type basedBlocks struct {
+	*partialBlocks
+	base types.HistoryFrontier
+}
+
+func (b *basedBlocks) GetHistoryBase() types.HistoryFrontier { return b.base }
+
+func TestTreeIsCompletedAfterPrunedHeadersReturnAndAfterDamage(t *testing.T) {
+	t.Parallel()
+	const baseHeight, tipHeight = 320, 700
+	b, fs := newBuilder(), vfs.NewMem()
+	for b.Tip.Header.Height < tipHeight {
+		b.StoreBlock()
+	}
+	config := prover.Config{Genesis: b.Genesis, Scheme: b.Scheme, Blocks: b.Store, GetRegistry: b.Ledger.Registry}
+	blocks := &basedBlocks{&partialBlocks{Store: b.Store, firstHeight: baseHeight}, testnet.Must(prover.New(config).ReadHistory(baseHeight))}
+	config.Blocks, config.FS, config.TreePath = blocks, fs, "tree"
+	proofs := prover.New(config)
+	testnet.Must(0, proofs.UpdateCaches())
+	blocks.base, blocks.firstHeight = types.HistoryFrontier{}, 0
+	requireCompleteFile := func() {
+		t.Helper()
+		testnet.Must(0, proofs.UpdateCaches())
+		for height := uint64(0); height < tipHeight; height += 7 {
+			blocks.readCount = 0
+			if testnet.Must(prover.New(config).ReadHistoryPath(height, tipHeight)); blocks.readCount > 30 {
+				t.Fatalf("the path of block %d took %d reads, expected at most 30", height, blocks.readCount)
+			}
+		}
+	}
+	requireCompleteFile()
+	clear(testnet.Must(fs.UnsafeGetFileDataBuffer("tree"))[100:1000])
+	proofs = prover.New(config)
+	requireCompleteFile()
+}
+
 // numberedBlocks has headers that do not depend on the ledger's rules.
 type numberedBlocks struct{ prover.Blocks }
 

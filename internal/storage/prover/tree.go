@@ -23,6 +23,8 @@ const (
 	maxPathHeaderReads   = 1 << 12
 	maxUpdateHeaderReads = 1 << 14
 	maxCachedLeaves      = 1 << 9
+	// maxCheckedBlocks bounds one call of fillGaps to about 1 MiB of the file.
+	maxCheckedBlocks = 1 << 18
 )
 
 var errTreeIncomplete = fmt.Errorf("history tree is not rebuilt yet: %w", blockstore.ErrNotFound)
@@ -45,13 +47,15 @@ func listFrontierNodes(blockCount uint64) (nodes []nodeID) {
 	return nodes
 }
 
-// historyTree computes the nodes of the history tree from the stored headers. A
-// node is in the file only after all of its descendants.
+// historyTree computes the nodes of the history tree from the stored headers. A node can be in the
+// file without its descendants, if their headers were pruned or their entries are damaged.
 type historyTree struct {
 	blocks Blocks
 	file   nodeFile
 	// storedBlockCount is the number of blocks whose nodes are known to be in the file.
 	storedBlockCount atomic.Uint64
+	// fillGaps has found the nodes of the blocks from checkedBaseHeight below checkedBlockCount.
+	checkedBaseHeight, checkedBlockCount uint64
 	// frontierHashes maps a nodeID to its types.Hash from the ledger's state or StoreFrontier, for
 	// the subtrees that could not be computed, as after a snapshot sync.
 	frontierHashes sync.Map
@@ -168,9 +172,32 @@ func (t *historyTree) storeNodes(registry *ledger.Registry) (err error) {
 		err = cmp.Or(err, nodeErr)
 	}
 	if err == nil {
+		err = t.fillGaps(reader, registry.Height)
+	}
+	if err == nil {
 		t.storedBlockCount.Store(registry.Height)
 	}
 	return err
+}
+
+// fillGaps computes the nodes that the file lacks below stored ones, from the first retained header on.
+// It continues where the last call has ended, and returns errTreeIncomplete until it has reached blockCount.
+func (t *historyTree) fillGaps(reader *treeReader, blockCount uint64) error {
+	if reader.baseHeight < t.checkedBaseHeight {
+		t.checkedBlockCount = 0
+	}
+	t.checkedBaseHeight, t.checkedBlockCount = reader.baseHeight, max(t.checkedBlockCount, reader.baseHeight)
+	endHeight := min(blockCount, t.checkedBlockCount+maxCheckedBlocks)
+	for _, id := range t.file.listAbsentNodes(t.checkedBlockCount, endHeight) {
+		if _, err := reader.readNode(id); err != nil {
+			t.checkedBlockCount = id.getEndHeight() - 1
+			return err
+		}
+	}
+	if t.checkedBlockCount = endHeight; endHeight < blockCount {
+		return errTreeIncomplete
+	}
+	return nil
 }
 
 // ReadHistoryPath returns the path from the block at height to the HistoryRoot of

@@ -116,7 +116,7 @@ func (p *process) openIngress() (err error) {
 	r.Context.IDs = p.index
 	r.Chain.Subscribe(p.index.Publish)
 	r.Chain.Subscribe(p.ingress.ApplyBlock)
-	r.AttestArchive(p.index.GetAttestation, "")
+	r.AttestArchive(p.index, "")
 	r.Context.RunEvery(Slot/2, func() {
 		for step := 0; step < indexStepsPerTick && p.index.RunTasks(); {
 			step++

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 
+	"marlowe.example/marrow/internal/base/interval"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/storage/archivenet"
 	"marlowe.example/marrow/types"
@@ -25,6 +26,9 @@ func (Unattested) GetRole() archivenet.Role {
 
 // GetPrunableHeight implements history.Network.
 func (Unattested) GetPrunableHeight(uint64) uint64 { return math.MaxUint32 }
+
+// AssessWithdrawal implements history.Network.
+func (Unattested) AssessWithdrawal(interval.Range) (bool, uint64) { return true, 0 }
 
 // ListAttestations implements history.Network.
 func (Unattested) ListAttestations() []ledger.ArchiveRecord { return nil }

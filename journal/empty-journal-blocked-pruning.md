@@ -1,0 +1,9 @@
+# A new node never pruned if the first blocks were lost everywhere
+
+**Found by** a tester of version 5 (`operator/new-node-never-prunes-after-lost-first-blocks`). An erased node's pruned height stayed 0, and its disk grew.
+
+**Cause.** Its first start created the journal of group 0, so that group seemed to have bodies. Deleting them needs attestations, which no node could give, and groups are pruned in order.
+
+**Fix.** A group is skipped if the store lists all of it as missing and the index has never had any of it. The second condition keeps an only copy that is unreadable for a while.
+
+**Test.** `TestErasedNodeSkipsGroupsWithoutBodiesWhateverFilesExist`.
