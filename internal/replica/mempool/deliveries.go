@@ -26,6 +26,8 @@ type delivery struct {
 	publishedAt time.Duration
 	// confirmers have not confirmed the batch.
 	confirmers []types.NodeID
+	// confirmedCount counts the other nodes that have.
+	confirmedCount int
 }
 
 // drawConfirmers draws with replacement. It is part of the peer protocol, so it depends on PCG's output alone.
@@ -76,6 +78,12 @@ func (d *Disseminator) handleConfirmation(sender wire.Peer, key *broadcast.Key) 
 	if open == nil {
 		return
 	}
+	// One confirmer may share this node's machine.
+	if slices.Contains(open.confirmers, sender.Node) && !d.peers.IsSelf(sender.Node) {
+		if open.confirmedCount++; open.confirmedCount == 2 {
+			d.recordLinkSample(open.sizeBytes, d.ctx.Elapsed()-open.publishedAt)
+		}
+	}
 	open.confirmers = slices.DeleteFunc(open.confirmers, func(confirmer types.NodeID) bool { return confirmer == sender.Node })
 	if 2*len(open.confirmers) < confirmerCount {
 		delete(d.deliveries, *key)
@@ -93,4 +101,13 @@ func (d *Disseminator) expireDeliveries() {
 			d.window.inFlightBytes -= open.sizeBytes
 		}
 	}
+}
+
+// recordLinkSample takes a batch of sizeBytes that has reached two validators within delay. Busy cores delay most
+// confirmations and narrow links all of them, so the fastest recent ones bound the links' rate from below.
+func (d *Disseminator) recordLinkSample(sizeBytes int, delay time.Duration) {
+	const decayDivisor = 16
+	sampleBytes := float64(sizeBytes) * float64(d.tuning.PublishMargin) / float64(max(delay, 1))
+	maxBytes := maxBatchGrowthFactor * d.tuning.WideAreaBatchBytes
+	d.carriedBytes = max(int(min(sampleBytes, float64(2*maxBytes))), d.carriedBytes-d.carriedBytes/decayDivisor)
 }

@@ -25,6 +25,8 @@ const (
 	// maxSenderLagBlocks is far below the lifetime of an attestation. Before Rules.HasKeepers, it
 	// keeps one sender's checked height from voiding a batch.
 	maxSenderLagBlocks = 8
+	// maxBatchGrowthFactor keeps a compressed batch between sites within one frame.
+	maxBatchGrowthFactor = 3
 )
 
 type queuedBundle struct {
@@ -56,6 +58,8 @@ type Disseminator struct {
 
 	window     congestionWindow
 	deliveries map[broadcast.Key]*delivery
+	// carriedBytes is the size of a batch that the links are known to carry within tuning.PublishMargin.
+	carriedBytes int
 
 	timer              *loop.Trigger
 	isDue, isVerifying bool
@@ -211,22 +215,21 @@ func (d *Disseminator) useReserve() bool {
 	})
 }
 
-// getBatchGrowthBytes returns by how much the load enlarges the batches between sites. Each costs every validator as
-// much as about 20 transfers. Smaller blocks may be all that the links carry, whose queues overflow with
-// larger batches (journal/batch-sizes.md).
+// getBatchGrowthBytes returns by how much the batches between sites are enlarged. Each costs every validator as
+// much as about 30 transfers, but larger ones overflow the queues of narrow links (journal/batch-sizes.md).
+// A large block or a fast confirmation shows that the links are wide.
 func (d *Disseminator) getBatchGrowthBytes() int {
 	const minBlockBytes, divisor = 5 << 20, 96
-	return max(d.ctx.LastBlockBytes-minBlockBytes, 0) / divisor
+	return max((d.ctx.LastBlockBytes-minBlockBytes)/divisor, d.carriedBytes-d.tuning.WideAreaBatchBytes, 0)
 }
 
 // selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips.
 func (d *Disseminator) selectWideAreaBatchBytes() int {
-	const maxGrowthFactor = 3
 	minBytes := d.tuning.WideAreaBatchBytes
 	if remaining := d.getTimeUntilDeadline(); remaining > -2*d.tuning.ProcessingDelay && remaining < 2*d.getUrgentDuration() {
 		return minBytes
 	}
-	return min(minBytes+d.getBatchGrowthBytes(), maxGrowthFactor*minBytes)
+	return min(minBytes+d.getBatchGrowthBytes(), maxBatchGrowthFactor*minBytes)
 }
 
 // planBatches returns the size and the trees for the batches of a round of roundBytes.
