@@ -69,6 +69,7 @@ func (c *finalityVerifier) verifyExpiries(ctx context.Context, current *attempt,
 
 // fetchSharedHeader makes one request per height, because after a halt all waiting calls expire together.
 func (c *finalityVerifier) fetchSharedHeader(ctx context.Context, current *attempt, height uint64) (*types.Header, error) {
+	current.requireHeight(height)
 	return computeShared(ctx, c.finalHeaders, height, func() (*types.Header, error) { return c.fetchFinalHeader(ctx, current, height) })
 }
 

@@ -299,7 +299,6 @@ func (p *balanceProver) ignorePruning(ctx context.Context, header *types.Header,
 // readFinalHeader returns the verified header at height.
 func (c *Client) readFinalHeader(ctx context.Context, height uint64) (header *types.Header, err error) {
 	err = c.retry(ctx, func(current *attempt) (err error) {
-		current.minHeight = height
 		header, err = c.fetchSharedHeader(ctx, current, height)
 		return err
 	})

@@ -50,7 +50,6 @@ func (c *entryVerifier) locateInDenseBlocks(ctx context.Context, entries []Entry
 			continue
 		}
 		err := c.retry(ctx, func(current *attempt) error {
-			current.minHeight = height
 			header, err := c.fetchSharedHeader(ctx, current, height)
 			if err != nil || !isDense(header, entryCount) {
 				return err
@@ -65,7 +64,6 @@ func (c *entryVerifier) locateInDenseBlocks(ctx context.Context, entries []Entry
 }
 
 func (c *entryVerifier) fetchProvenBlock(ctx context.Context, current *attempt, height uint64) (*types.Block, error) {
-	current.minHeight = height
 	header, err := c.fetchSharedHeader(ctx, current, height)
 	if err != nil {
 		return nil, err

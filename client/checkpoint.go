@@ -59,6 +59,7 @@ func (c *finalityVerifier) fetchFinalHeader(ctx context.Context, current *attemp
 	if height == 0 {
 		return new(c.config.Genesis.Header()), nil
 	}
+	current.requireHeight(height)
 	encoded, err := c.fetchBytes(ctx, current, request{path: formatFinalityPath(height)})
 	if GetCode(err) == CodeNotFound {
 		return nil, fmt.Errorf("%w: the node has no finality proof of block %d", ErrInvalidResponse, height)

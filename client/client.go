@@ -96,6 +96,7 @@ type Client struct {
 	// getGenesisVerifier returns the verifier that checks receipts for third parties.
 	getGenesisVerifier func() *verify.Verifier
 	finalWatchers      finalWatchers
+	currentReads       currentReads
 }
 
 // New validates config and returns a client. It makes no request.
@@ -132,7 +133,7 @@ func New(config Config) (*Client, error) {
 		c.scannedBlocks, _ = lru.New[types.Hash, *sharedResult[scannedBlock]](maxScannedBlocks) // Only a size below 1 fails.
 	}
 	var finalityErr, chainErr, headerErr error
-	c.checkpointSemaphore = make(chan struct{}, 1)
+	c.checkpointSemaphore, c.currentReads.clockSemaphore = make(chan struct{}, 1), make(chan struct{}, 1)
 	c.finalityProofs, finalityErr = lru.New[string, *sharedResult[types.FinalityProof]](maxCachedFinalityProofs)
 	c.chainProofs, chainErr = lru.New[chainProofKey, *sharedResult[ChainProof]](maxCachedChainProofs)
 	c.finalHeaders, headerErr = lru.New[uint64, *sharedResult[types.Header]](maxCachedHeaders)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -33,15 +34,19 @@ func (c *Client) WaitForCurrentBlockTime(ctx context.Context) (time.Time, error)
 
 // advanceCounter counts the increases of a node's height that are at least half a slot apart.
 type advanceCounter struct {
-	count      int
-	lastStatus *Status
-	countedAt  time.Time
+	count int
+	// highest is the status with the highest block. Behind a load balancer, a later one can have a lower block.
+	highest   *Status
+	countedAt time.Time
 }
 
 // addStatus reports whether status has raised the count, which stops at minAdvanceCount.
 func (a *advanceCounter) addStatus(status *Status, slot time.Duration) bool {
-	hasAdvanced := a.lastStatus != nil && status.Finalized.Height > a.lastStatus.Finalized.Height
-	if a.lastStatus = status; !hasAdvanced || status.IsBehind || a.count == minAdvanceCount || time.Since(a.countedAt) < slot/2 {
+	hasAdvanced := a.highest != nil && status.Finalized.Height > a.highest.Finalized.Height
+	if hasAdvanced || a.highest == nil {
+		a.highest = status
+	}
+	if !hasAdvanced || status.IsBehind || a.count == minAdvanceCount || time.Since(a.countedAt) < slot/2 {
 		return false
 	}
 	a.count, a.countedAt = a.count+1, time.Now()
@@ -100,6 +105,11 @@ func (c *Client) waitForBlockTime(ctx context.Context, minTime time.Time) (block
 			if time.Now().After(deadline) {
 				return fmt.Errorf("the latest final block, %d, has the time %s, expected new blocks at or after %s",
 					latest.Height, latest.BlockTime.UTC().Format(time.RFC3339), minTime.UTC().Format(time.RFC3339))
+			}
+			if len(c.endpoints) > 1 {
+				if behind, isBehind := errors.AsType[*behindError](c.checkNode(current.endpoint)); isBehind {
+					return behind
+				}
 			}
 			waitBackoff(ctx, slot/blockPollsPerSlot)
 		}

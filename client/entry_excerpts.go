@@ -65,7 +65,6 @@ func (c *entryVerifier) verifyByExcerpts(ctx context.Context, entries []Entry, i
 func (c *entryVerifier) fetchExcerpt(
 	ctx context.Context, current *attempt, height uint64, entryIndexes []uint32,
 ) (*types.Header, *types.BlockExcerpt, error) {
-	current.minHeight = height
 	header, err := c.fetchSharedHeader(ctx, current, height)
 	if err != nil {
 		return nil, nil, err

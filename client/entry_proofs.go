@@ -171,7 +171,7 @@ func (c *entryVerifier) locateTransfers(ctx context.Context, current *attempt, e
 	for _, index := range indexes {
 		query.IDs = append(query.IDs, entries[index].ID)
 		// A node below the entry's block may not know its payer.
-		current.minHeight = max(current.minHeight, entries[index].Height)
+		current.requireHeight(entries[index].Height)
 	}
 	lookups, err := c.fetchLookups(ctx, current, query)
 	if err != nil {

@@ -83,6 +83,10 @@ type attempt struct {
 	verifiedProofs map[string]*types.FinalityProof
 }
 
+// requireHeight makes the attempt's further requests need height, which an earlier answer has named.
+// Behind a load balancer, they can reach a node that has not finalized it yet.
+func (a *attempt) requireHeight(height uint64) { a.minHeight = max(a.minHeight, height) }
+
 type singleInheritedAnswerKey struct{}
 
 // WithSingleInheritedAnswer returns a context whose calls end with the first Problem that has IsInherited, instead of that of a majority

@@ -12,6 +12,7 @@ import (
 // or refused duplicates. Each result must have one outcome per primary item, or none.
 func (c *Client) verifyStatusesWithoutReceipt(ctx context.Context, current *attempt, sent []*outgoing, response *SubmitResponse) error {
 	expired, conflictsByMember := expiryGroups{}, map[string][]types.RawItem{}
+	current.requireHeight(response.Height)
 	if err := c.verifyDuplicatePayments(ctx, current, sent, response); err != nil {
 		return err
 	}

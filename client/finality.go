@@ -117,6 +117,7 @@ func (c *finalityVerifier) verifyFinalityList(ctx context.Context, current *atte
 func (c *finalityVerifier) verifyFinality(ctx context.Context, current *attempt, proof *types.FinalityProof) (*types.FinalityProof, error) {
 	verifier := c.config.Verifier
 	if proof.Header.Era() > verifier.LatestEra() {
+		current.requireHeight(proof.Header.Height)
 		if err := c.followSets(ctx, current); err != nil {
 			return nil, err
 		}
@@ -173,6 +174,7 @@ func fetchProof[T any](ctx context.Context, c *nodePool, current *attempt, pathF
 
 // fetchChainProof returns a proof of header that verifier has accepted from fromEra.
 func (c *finalityVerifier) fetchChainProof(ctx context.Context, current *attempt, verifier *verify.Verifier, fromEra uint64, header *types.Header) (*ChainProof, error) {
+	current.requireHeight(header.Height)
 	proof, err := fetchProof[ChainProof](ctx, c.nodePool, current, "/v1/blocks/%d/proof?from_era=%d", header.Height, fromEra)
 	if GetCode(err) == CodeNotFound || (err == nil && *proof.Finality.ProvenHeader() != *header) {
 		return nil, fmt.Errorf("%w: block %v is not the node's block %d", ErrInvalidResponse, header.Hash(), header.Height)

@@ -62,7 +62,6 @@ func (c *entryVerifier) locateByItemProofs(ctx context.Context, entries []Entry,
 func (c *entryVerifier) fetchItemProof(
 	ctx context.Context, current *attempt, entries []Entry, indexes []int, historyHeight uint64,
 ) (proof itemproof.Proof, _ error) {
-	current.minHeight = historyHeight
 	later, err := c.fetchSharedHeader(ctx, current, historyHeight)
 	if err != nil || !later.Rules().HasHistoryRoot {
 		return nil, err

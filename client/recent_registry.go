@@ -17,16 +17,34 @@ const maxRegistryAgeSlots = 2
 func (c *Client) ReadRecentRegistry(
 	ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error,
 ) error {
-	isRecent := false
-	err := c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
-		age, slot := time.Since(c.config.Genesis.SlotEnd(header.Slot)), c.config.Genesis.SlotDuration()
-		if isRecent = !proof.IsOutdated && age >= -slot && age <= maxRegistryAgeSlots*slot; !isRecent {
+	if blockTime, err := c.readRegistryIfRecent(ctx, verify); err != nil || !blockTime.IsZero() {
+		return err
+	}
+	return c.ReadRegistry(ctx, verify)
+}
+
+// ReadDatedRegistry is ReadRecentRegistry for a caller that judges the age itself, and so it does not wait for a local clock that is ahead.
+// It returns the verified time of the proof's block. The registry includes every block that was final at that time.
+func (c *Client) ReadDatedRegistry(
+	ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error,
+) (blockTime time.Time, err error) {
+	if blockTime, err = c.readRegistryIfRecent(ctx, verify); err != nil || !blockTime.IsZero() {
+		return blockTime, err
+	}
+	return c.readRegistryAfter(ctx, time.Time{}, verify)
+}
+
+// readRegistryIfRecent returns the zero time, and does not call verify, unless the node's proof is recent.
+func (c *Client) readRegistryIfRecent(
+	ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error,
+) (blockTime time.Time, err error) {
+	err = c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
+		blockTime = c.config.Genesis.SlotEnd(header.Slot)
+		if age, slot := time.Since(blockTime), c.config.Genesis.SlotDuration(); proof.IsOutdated || age < -slot || age > maxRegistryAgeSlots*slot {
+			blockTime = time.Time{}
 			return nil
 		}
 		return markInvalid(verify(header.ParentStateRoot, proof.Manifest, proof.Registry))
 	})
-	if err != nil || isRecent {
-		return err
-	}
-	return c.ReadRegistry(ctx, verify)
+	return blockTime, err
 }

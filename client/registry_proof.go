@@ -13,17 +13,24 @@ import (
 // ReadRegistry calls verify with a state root that includes every block that was final at the call, by the local
 // clock, and with a node's manifest and registry section for that root. If verify fails, it tries another node.
 func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, manifest, registry []byte) error) error {
+	_, err := c.readRegistryAfter(ctx, time.Now(), verify)
+	return err
+}
+
+// readRegistryAfter reads the registry at the block of waitForBlockTime for minTime, or a later one, and returns its time.
+func (c *Client) readRegistryAfter(
+	ctx context.Context, minTime time.Time, verify func(root types.Hash, manifest, registry []byte) error,
+) (blockTime time.Time, err error) {
 	if c.config.Genesis == nil {
-		return ErrNoGenesis
+		return blockTime, ErrNoGenesis
 	}
 	// A block is proposed when its slot ends. The parent of a later one thus includes all that are final now.
-	minTime, err := c.waitForBlockTime(ctx, time.Now())
-	if err != nil {
-		return fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
+	if minTime, err = c.waitForBlockTime(ctx, minTime); err != nil {
+		return blockTime, fmt.Errorf("the members' current keys need a block that is later than this machine's clock: %w", err)
 	}
 	var firstHeight uint64
-	return c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
-		if blockTime := c.config.Genesis.SlotEnd(header.Slot); blockTime.Before(minTime) {
+	err = c.readRegistryProof(ctx, func(header *types.Header, proof *apitypes.RegistryProof) error {
+		if blockTime = c.config.Genesis.SlotEnd(header.Slot); blockTime.Before(minTime) {
 			return fmt.Errorf("the members' keys are proven for block %d, whose time is %v, expected at least %v",
 				header.Height, blockTime, minTime.UTC())
 		}
@@ -33,6 +40,7 @@ func (c *Client) ReadRegistry(ctx context.Context, verify func(root types.Hash, 
 		}
 		return markInvalid(verify(header.ParentStateRoot, proof.Manifest, proof.Registry))
 	})
+	return blockTime, err
 }
 
 // ReadRegistryOfAnyAge is ReadRegistry for facts that never change, such as the content of a proposal.
