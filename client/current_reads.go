@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"marlowe.example/marrow/types"
 )
 
 // A node can lack the latest blocks for some slots before it reports that it is behind, and the caller may have learned
@@ -42,14 +44,22 @@ func (c *Client) ReadCurrent(ctx context.Context, read func() (isConclusive bool
 		}
 		return isConclusive, err
 	}
-	if isConclusive, err := tryRead(); isConclusive {
-		return err
+	isConclusive, firstErr := tryRead()
+	if isConclusive {
+		return firstErr
 	} else if c.config.Genesis == nil {
 		return ErrNoGenesis
 	}
+	newUnconfirmedError := func(cause error) error {
+		if firstErr == nil {
+			return fmt.Errorf("%w: %w", ErrNoCurrentBlock, cause)
+		}
+		// Only the text is kept, so that the code is not reported.
+		return fmt.Errorf("%w (%s): %w", ErrNoCurrentBlock, firstErr.Error(), cause)
+	}
 	pollDelay := max(c.config.Genesis.SlotDuration()/firstPollDivisor, pollCostFactor*time.Since(startedAt))
 	if err := c.checkStall(ctx); err != nil {
-		return fmt.Errorf("%w: %w", ErrNoCurrentBlock, err)
+		return newUnconfirmedError(err)
 	}
 	wait := c.joinBlockWait()
 	for ; ; pollDelay *= 2 {
@@ -64,7 +74,7 @@ func (c *Client) ReadCurrent(ctx context.Context, read func() (isConclusive bool
 		case <-ctx.Done():
 		}
 		if err := c.leaveBlockWait(ctx, wait); err != nil {
-			return fmt.Errorf("%w: %w", ErrNoCurrentBlock, err)
+			return newUnconfirmedError(err)
 		}
 		_, err := read()
 		return err
@@ -99,6 +109,33 @@ func (c *Client) LookupCurrentOutcomes(ctx context.Context, query LookupRequest)
 		return !slices.ContainsFunc(latest, func(lookup Lookup) bool { return !lookup.Status.IsFinal() }), err
 	})
 	return lookups, err
+}
+
+// ConfirmOpenReceipts calls handle for each of one member's open payments that had ended at requestTime, with its index in
+// receipts and its final receipt. It may also report later ends. Receipts for which IsBlockCurrent holds cost no lookup and no wait.
+func (c *Client) ConfirmOpenReceipts(
+	ctx context.Context, receipts []*types.Receipt, requestTime time.Time, handle func(index int, final *types.Receipt),
+) error {
+	var indexes []int
+	for index, receipt := range receipts {
+		if receipt.Status.IsOpen() && !c.IsBlockCurrent(ctx, receipt.BlockTime, requestTime) {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	query := LookupRequest{Member: receipts[0].Member}
+	for _, index := range indexes {
+		query.IDs = append(query.IDs, receipts[index].ID)
+	}
+	lookups, err := c.LookupCurrentOutcomes(ctx, query)
+	for position, lookup := range lookups {
+		if lookup.Status.IsFinal() {
+			handle(indexes[position], lookup.Receipt)
+		}
+	}
+	return err
 }
 
 // IsBlockCurrent reports whether the state after the block with blockTime includes every block that was final at requestTime,

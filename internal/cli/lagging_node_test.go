@@ -86,7 +86,7 @@ func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
 	transfer := "transfer --json --to missing --amount 1" + keyFlag
 	f.requireOutput(app.ExitUnknownOutcome, transfer+" --id a --timeout 3s", `"status": "unknown"`)
 	// No earlier run can have paid a generated ID.
-	f.requireOutput(app.ExitFailure, transfer, `"status": "refused"`)
+	f.requireOutput(app.ExitFailure, transfer+" --timeout 3s", `"status": "refused"`)
 }
 
 func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {

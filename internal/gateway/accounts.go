@@ -77,7 +77,11 @@ func (g *Gateway) handleBalances(w http.ResponseWriter, r *api.Request) error {
 	}
 	ctx, cancel := g.limitDuration(r.Context())
 	defer cancel()
-	list, err := g.readBalances(ctx, selector)
+	var list *BalanceList
+	err = g.config.Client.ReadCurrent(ctx, func() (isConclusive bool, err error) {
+		list, err = g.readBalances(ctx, selector)
+		return true, err
+	})
 	if err != nil {
 		return err
 	} else if format == formatJSON {

@@ -44,6 +44,7 @@ func (g *Gateway) handleActionMessage(ctx context.Context, w http.ResponseWriter
 	forEachConcurrently(len(actions), func(index int) {
 		results[index], reported[index] = g.answerAction(ctx, actions[index], &request.Actions[index], options)
 	})
+	refuseRepeatedReturns(actions, results, reported)
 	return writeDocument(w, selectHTTPStatus(results...), mediaTypeXML, func(output io.Writer) error {
 		return request.WriteStatusReport(output, reported)
 	})
@@ -66,7 +67,7 @@ func (g *Gateway) convertAction(kind iso20022.Kind, source *iso20022.Action) (a 
 	case kind == iso20022.KindStatusReport:
 		a.kind = actionReject
 	case kind == iso20022.KindRecall:
-		a.kind = actionRecall
+		a.kind, a.cancelsQueued = actionRecall, true
 	case kind == iso20022.KindRecallAnswer && source.IsAccepted:
 		return a, newInvalidRequest("a camt.029 can only refuse a recall: accept it with a pacs.004, which returns the money")
 	case kind == iso20022.KindRecallAnswer:

@@ -48,6 +48,8 @@ type action struct {
 	// amount and returnName are those of returns.Request.
 	amount     uint64
 	returnName string
+	// cancelsQueued is set for a recall whose caller cancels the payment instead if it is queued.
+	cancelsQueued bool
 }
 
 // statusConflict is the problem of a resolution whose payment has ended otherwise.
@@ -134,10 +136,11 @@ func (g *Gateway) findPayment(ctx context.Context, a action) (result run.Result,
 	if err := a.payment.validate(); err != nil {
 		return run.Result{}, err
 	}
-	err := g.confirmAbsence(ctx, func() (isFound bool, err error) {
+	err := g.config.Client.ReadCurrent(ctx, func() (isFound bool, err error) {
 		result, err = g.lookUpPayment(a.payment)
-		isRecallOfQueued := a.kind == actionRecall && result.Status == types.StatusQueued
-		return result.Status.IsFinal() || (result.Status.IsOpen() && (a.kind.finalStatus != "" || isRecallOfQueued)), err
+		// The ledger decides whether a resolution finds the payment still open.
+		sendsResolution := a.kind.finalStatus != "" || (a.cancelsQueued && result.Status == types.StatusQueued)
+		return result.Status.IsFinal() || (result.Status.IsOpen() && sendsResolution), err
 	})
 	switch receipt := result.Receipt; {
 	case err != nil:

@@ -87,9 +87,7 @@ type Gateway struct {
 	registry atomic.Pointer[registry]
 	payments batcher[*payment.File, run.Result]
 	lookups  batcher[paymentName, run.Result]
-	// currentBlocks lets requests share the wait for a block that is later than them.
-	currentBlocks batcher[struct{}, struct{}]
-	workers       *workerPool
+	workers  *workerPool
 	// collections is nil unless Config.OwnsProcess is set.
 	collections *collectionScheduler
 	searches    *limiter.Limiter
@@ -134,7 +132,6 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		getDelay: g.getPaymentDelay, maxOrderDelay: config.Genesis.SlotDuration() / orderDelayDivisor, listKeys: listIDs, process: g.settleBatch,
 	}
 	g.lookups = batcher[paymentName, run.Result]{getDelay: func() time.Duration { return lookupBatchDelay }, process: g.lookUpBatch}
-	g.currentBlocks = batcher[struct{}, struct{}]{getDelay: g.getPollDelay, process: g.waitForCurrentBlock}
 	g.quotationSearches = batcher[quotationSearch, searchMatch]{getDelay: g.getPollDelay, process: g.searchQuotations}
 	g.eventsByCursor, _ = lru.New[string, *client.Event](maxCachedEvents) // Only a size below 1 fails.
 	g.searches = limiter.New("searches for references", maxBulkReads, maxQueuedReads, config.Timeout)

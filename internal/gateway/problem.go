@@ -52,7 +52,7 @@ func convertError(err error) *client.Problem {
 		return newWrongStatus("%v", err)
 	case errors.Is(err, details.ErrKeyUnavailable):
 		return client.NewProblem(client.CodeNotReady, "the decryption key is unavailable")
-	case isProblem && !isTimeout && concernsHub(problem) && !errors.Is(err, client.ErrOutcomeUnknown):
+	case isProblem && !isTimeout && concernsHub(problem) && !errors.Is(err, client.ErrOutcomeUnknown) && !errors.Is(err, client.ErrNoCurrentBlock):
 		return problem
 	}
 	return client.NewProblem(client.CodeNotReady, "no node has given a verified answer: %.500v", err)

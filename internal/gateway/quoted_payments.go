@@ -132,7 +132,7 @@ func (f *paymentFinder) checkCursors(ctx context.Context) error {
 // checkReferencedPayments checks the payments whose IDs follow from the references, and then searches for one that has them.
 func (f *paymentFinder) checkReferencedPayments(ctx context.Context, payer string) error {
 	unusedIDs := f.quotation.listIDs()
-	err := f.confirmAbsence(ctx, func() (isFound bool, err error) {
+	err := f.config.Client.ReadCurrent(ctx, func() (isFound bool, err error) {
 		unusedIDs = slices.DeleteFunc(unusedIDs, func(id string) (isUsed bool) {
 			if err == nil && f.found.id == "" {
 				isUsed, err = f.checkPayment(ctx, paymentName{payer, id})
@@ -242,7 +242,7 @@ func (g *Gateway) findDeliveredEvent(ctx context.Context, cursor string) (*clien
 	if position.height > g.config.Genesis.CountSlots(time.Since(g.config.Genesis.Time)+time.Hour) {
 		return nil, nil // A node would wait for that block.
 	}
-	err := g.confirmAbsence(ctx, func() (isFound bool, err error) {
+	err := g.config.Client.ReadCurrent(ctx, func() (isFound bool, err error) {
 		event, err = g.readEvent(ctx, position, func(event *client.Event) bool { return event.Cursor == cursor })
 		return event != nil, err
 	})

@@ -19,8 +19,12 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxRegistryAgeSlots bounds the time for which a gateway encrypts to the keys of one proof.
-const maxRegistryAgeSlots = 4
+const (
+	// maxReadersAgeSlots bounds the time from the block of a proof to a request whose details are encrypted to its keys.
+	maxReadersAgeSlots = 3
+	// A gateway is ready while its latest proof is at most maxReadyAgeSlots, or minReadyAge, old.
+	maxReadyAgeSlots, minReadyAge = 6, time.Second
+)
 
 var errKeyUnavailable = client.NewProblem(client.CodeNotReady, "the signing key is unavailable; the gateway's log has the cause")
 
@@ -29,8 +33,9 @@ type registry struct {
 	members    map[string]*ledger.Member
 	encrypters run.Encrypters
 	keyring    *details.Keyring
-	// provenAt is when the proof was a recent one, or zero if it may never have been.
-	provenAt time.Time
+	// blockTime is that of the proof's block. currentAt is the same by the local clock, which may be behind.
+	// The registry includes every block that was final then. Both are zero for the proof of the gateway's start.
+	blockTime, currentAt time.Time
 	// replaced is closed once the gateway has a later registry.
 	replaced chan struct{}
 }
@@ -59,15 +64,18 @@ func (g *Gateway) identifyMember(ctx context.Context) error {
 		}
 		if index := slices.IndexFunc(members, func(member ledger.Member) bool { return canSign(&member, key) }); index >= 0 {
 			g.member = members[index].Name
-			g.storeRegistry(members, time.Time{})
+			g.storeRegistry(members, time.Time{}, time.Time{})
 			return nil
 		}
 	}
 	return client.NewProblem(client.CodeUnauthorizedKey, "key %v is no member's owner or payment key", key)
 }
 
-func (g *Gateway) storeRegistry(members []ledger.Member, provenAt time.Time) {
-	next := &registry{members: make(map[string]*ledger.Member, len(members)), provenAt: provenAt, replaced: make(chan struct{})}
+func (g *Gateway) storeRegistry(members []ledger.Member, blockTime, readAt time.Time) {
+	next := &registry{members: make(map[string]*ledger.Member, len(members)), replaced: make(chan struct{})}
+	if next.blockTime, next.currentAt = blockTime, blockTime; readAt.Before(blockTime) {
+		next.currentAt = readAt
+	}
 	next.encrypters.Readers = make(run.Readers, len(members))
 	for index := range members {
 		member := &members[index]
@@ -90,9 +98,13 @@ func (g *Gateway) followRegistry(ctx context.Context) {
 	defer ticker.Stop()
 	for hasFailed := false; ctx.Err() == nil; {
 		attemptCtx, cancel := g.limitDuration(ctx)
-		members, err := readMembers(attemptCtx, g.config.Client.ReadRecentRegistry)
+		readAt, blockTime := time.Now(), time.Time{}
+		members, err := readMembers(attemptCtx, func(ctx context.Context, verify func(types.Hash, []byte, []byte) error) (err error) {
+			blockTime, err = g.config.Client.ReadDatedRegistry(ctx, verify)
+			return err
+		})
 		if cancel(); err == nil {
-			g.storeRegistry(members, time.Now())
+			g.storeRegistry(members, blockTime, readAt)
 		} else if !hasFailed && ctx.Err() == nil {
 			g.config.Logger.Warn("no node proves the members' current keys", "error", err)
 		}
@@ -105,15 +117,25 @@ func (g *Gateway) followRegistry(ctx context.Context) {
 	}
 }
 
-func (g *Gateway) isRecent(r *registry) bool {
-	return time.Since(r.provenAt) <= max(maxRegistryAgeSlots*g.config.Genesis.SlotDuration(), time.Second)
+// hasRecentReaders reports whether the details of a request at requestTime may be encrypted to the keys of r.
+func (g *Gateway) hasRecentReaders(r *registry, requestTime time.Time) bool {
+	return requestTime.Sub(r.currentAt) <= maxReadersAgeSlots*g.config.Genesis.SlotDuration()
 }
 
-// waitForRegistry returns the first recent registry that was proven after minTime.
-func (g *Gateway) waitForRegistry(ctx context.Context, minTime time.Time) (*registry, error) {
+// waitForLaterRegistry returns a registry that includes every block that was final at requestTime, by a node's clock and by the local one.
+func (g *Gateway) waitForLaterRegistry(ctx context.Context, requestTime time.Time) (*registry, error) {
+	return g.waitForRegistry(ctx, func(r *registry) bool {
+		// The proof is for the state of the block's parent.
+		parentTime := r.blockTime.Add(-g.config.Genesis.SlotDuration())
+		return r.currentAt.After(requestTime) && g.config.Client.IsBlockCurrent(ctx, parentTime, requestTime)
+	})
+}
+
+// waitForRegistry returns the first registry for which isSufficient holds.
+func (g *Gateway) waitForRegistry(ctx context.Context, isSufficient func(*registry) bool) (*registry, error) {
 	for {
 		current := g.registry.Load()
-		if g.isRecent(current) && current.provenAt.After(minTime) {
+		if isSufficient(current) {
 			return current, nil
 		}
 		select {
@@ -153,7 +175,7 @@ func (g *Gateway) checkReadiness() error {
 	switch current := g.registry.Load(); {
 	case g.isDraining.Load():
 		return errShuttingDown
-	case !g.isRecent(current):
+	case time.Since(current.currentAt) > max(maxReadyAgeSlots*g.config.Genesis.SlotDuration(), minReadyAge):
 		return client.NewProblem(client.CodeNotReady, "no node has proven a recent block: check the nodes, and this machine's clock")
 	case !canSign(current.members[g.member], g.config.Key.PublicKey()):
 		return client.NewProblem(client.CodeNotReady, "key %v no longer signs for member %q", g.config.Key.PublicKey(), g.member)

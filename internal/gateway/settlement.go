@@ -83,7 +83,7 @@ func (t *answerTurn) sendAnswer(w http.ResponseWriter) {
 func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answerTurn) (results []run.Result, refusal error) {
 	var err error
 	current, startedAt, r := g.registry.Load(), time.Now(), run.Run{Config: g.runConfig, File: file}
-	if len(file.Transfers) == 1 && len(file.Refusals) == 0 && (file.Details == nil || g.isRecent(current)) && current.prepareTransfers(file, []int{0}) == nil {
+	if len(file.Transfers) == 1 && len(file.Refusals) == 0 && (file.Details == nil || g.hasRecentReaders(current, startedAt)) && current.prepareTransfers(file, []int{0}) == nil {
 		r.Results = make([]run.Result, 1)
 		if turn == nil {
 			r.Results[0], err = g.payments.submitInput(file)
@@ -105,6 +105,7 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 			*result = newUnknownResult(err)
 		}
 	}
+	g.confirmOpenResults(ctx, results, startedAt)
 	return results, nil
 }
 
@@ -127,16 +128,14 @@ func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time
 
 // prepareRemaining refuses a transfer only by a registry that is later than the request.
 func (g *Gateway) prepareRemaining(ctx context.Context, r *run.Run, requestTime time.Time) (refusal, _ error) {
-	for _, minTime := range []time.Time{{}, requestTime} {
-		current, err := g.waitForRegistry(ctx, minTime)
-		if err != nil {
-			return nil, err
-		}
-		if refusal = current.prepareTransfers(r.File, r.RemainingIndexes); refusal == nil {
-			break
-		}
+	current, err := g.waitForRegistry(ctx, func(current *registry) bool { return g.hasRecentReaders(current, requestTime) })
+	if err != nil || current.prepareTransfers(r.File, r.RemainingIndexes) == nil {
+		return nil, err
 	}
-	return refusal, nil
+	if current, err = g.waitForLaterRegistry(ctx, requestTime); err != nil {
+		return nil, err
+	}
+	return current.prepareTransfers(r.File, r.RemainingIndexes), nil
 }
 
 // reasonOutcomeUnknown is the reason of the status unknown for something that may have been sent.
@@ -160,20 +159,36 @@ func (g *Gateway) settleItem(ctx context.Context, item types.Transfer) (run.Resu
 	return results[0], nil
 }
 
-// waitForFinalResults replaces each open result whose payment ends before ctx does.
-func (g *Gateway) waitForFinalResults(ctx context.Context, results []run.Result) {
+// listOpenReceipts returns the receipts of the open results, and a function that records the final one for an index among them.
+func (g *Gateway) listOpenReceipts(results []run.Result) (receipts []*types.Receipt, recordFinal func(position int, final *types.Receipt)) {
 	var indexes []int
-	var receipts []*types.Receipt
 	for index := range results {
 		if results[index].Status.IsOpen() {
 			indexes, receipts = append(indexes, index), append(receipts, results[index].Receipt)
 		}
 	}
-	if len(receipts) > 0 {
+	return receipts, func(position int, final *types.Receipt) {
+		results[indexes[position]] = g.runConfig.ConvertReceipt(final)
+	}
+}
+
+// confirmOpenResults replaces each open result whose payment had ended at requestTime. It is unknown if no current block shows that.
+func (g *Gateway) confirmOpenResults(ctx context.Context, results []run.Result, requestTime time.Time) {
+	receipts, recordFinal := g.listOpenReceipts(results)
+	if err := g.config.Client.ConfirmOpenReceipts(ctx, receipts, requestTime, recordFinal); err != nil {
+		for index := range results {
+			if results[index].Status.IsOpen() {
+				results[index] = newUnknownResult(err)
+			}
+		}
+	}
+}
+
+// waitForFinalResults replaces each open result whose payment ends before ctx does.
+func (g *Gateway) waitForFinalResults(ctx context.Context, results []run.Result) {
+	if receipts, recordFinal := g.listOpenReceipts(results); len(receipts) > 0 {
 		// After an error, the open results are still the latest that are known.
-		_ = g.config.Client.WaitForFinalReceipts(ctx, receipts, func(position int, final *types.Receipt) {
-			results[indexes[position]] = g.runConfig.ConvertReceipt(final)
-		})
+		_ = g.config.Client.WaitForFinalReceipts(ctx, receipts, recordFinal)
 	}
 }
 
@@ -221,42 +236,8 @@ func (g *Gateway) requireVersion5(ctx context.Context) error {
 	return err
 }
 
-// confirmAbsence repeats find until it succeeds, or has failed at a block that is later than this call.
-// The hub may have learned of a payment from another gateway, whose node is ahead.
-func (g *Gateway) confirmAbsence(ctx context.Context, find func() (isFound bool, _ error)) error {
-	if isFound, err := find(); isFound || err != nil {
-		return err
-	}
-	current := make(chan error, 1)
-	go func() {
-		_, err := g.currentBlocks.submitInput(struct{}{})
-		current <- err
-	}()
-	for {
-		select {
-		case err := <-current:
-			if err == nil {
-				_, err = find()
-			}
-			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(g.getPollDelay()):
-			if isFound, err := find(); isFound || err != nil {
-				return err
-			}
-		}
-	}
-}
-
 // getPollDelay returns the interval at which a request asks a node again for something that a new block may have.
 func (g *Gateway) getPollDelay() time.Duration {
 	const pollsPerSlot, minDelay = 40, 10 * time.Millisecond
 	return max(g.config.Genesis.SlotDuration()/pollsPerSlot, minDelay)
-}
-
-func (g *Gateway) waitForCurrentBlock(waiters []struct{}) ([]struct{}, error) {
-	ctx, cancel := g.limitDuration(g.lifetime)
-	defer cancel()
-	return waiters, g.config.Client.WaitForCurrentBlock(ctx)
 }

@@ -16,10 +16,13 @@ import (
 
 const maxReferenceCharacters = 35
 
-// lookUpLatest is lookUpPayment that applies options.waitsForFinal.
+// lookUpLatest is lookUpPayment at a block that is later than the call. It applies options.waitsForFinal.
 func (g *Gateway) lookUpLatest(ctx context.Context, name paymentName, options answerOptions) (run.Result, error) {
-	result, err := g.lookUpPayment(name)
-	results := []run.Result{result}
+	results := make([]run.Result, 1)
+	err := g.config.Client.ReadCurrent(ctx, func() (isConclusive bool, err error) {
+		results[0], err = g.lookUpPayment(name)
+		return results[0].Status.IsFinal() || results[0].Reason == run.ReasonPruned, err
+	})
 	if err == nil && options.waitsForFinal {
 		g.waitForFinalResults(ctx, results)
 	}

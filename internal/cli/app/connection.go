@@ -40,9 +40,11 @@ type Connection struct {
 	// DocumentVerifier has the trust of a document's recipient: --checkpoint, or else genesis.
 	DocumentVerifier *verify.Verifier
 	// Status is that of the first node that answered.
-	Status  *client.Status
-	Timer   *time.Timer
-	timeout time.Duration
+	Status *client.Status
+	// StartedAt precedes the command's first request.
+	StartedAt time.Time
+	Timer     *time.Timer
+	timeout   time.Duration
 	// IsTimeoutFixed is set by a command whose timeout does not restart with progress.
 	IsTimeoutFixed atomic.Bool
 	// PrintsDisputed is set by a command that labels disputed answers. The others fail on the first.
@@ -112,7 +114,7 @@ func (e connectionError) Unwrap() error { return e.error }
 func (a *App) CallNodes(ctx context.Context, call func(context.Context, *Connection) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c := &Connection{timeout: cmp.Or(a.Timeout, DefaultTimeout)}
+	c := &Connection{StartedAt: time.Now(), timeout: cmp.Or(a.Timeout, DefaultTimeout)}
 	c.Timer = time.AfterFunc(c.timeout, func() { cancel(fmt.Errorf("timed out after %v", c.timeout)) })
 	defer c.Timer.Stop()
 	err := a.openConnection(ctx, cancel, c)
@@ -206,6 +208,20 @@ func (a *App) CallWithGenesis(ctx context.Context, run func(context.Context, *Co
 	}))
 }
 
+// ReadQuery is ReadCurrent for a command that only reads. The first answer stands with --stale, without a genesis,
+// and on a node that has halted on a fork.
+func (c *Connection) ReadQuery(ctx context.Context, read func() (isConclusive bool, _ error)) error {
+	if c.Config.AllowsStaleReads || c.Config.Genesis == nil || c.Status.DisputedHeight != 0 {
+		_, err := read()
+		return err
+	}
+	err := c.ReadCurrent(ctx, read)
+	if errors.Is(err, client.ErrNoCurrentBlock) {
+		return WithExitCode(ExitUnknownOutcome, err)
+	}
+	return err
+}
+
 // RunQuery prints the response of one read.
 func RunQuery[T any](ctx context.Context, a *App, read func(*Connection, context.Context) (*T, error), printText func(*T)) error {
 	return a.CallNodes(ctx, BuildQueryCall(a, read, printText))
@@ -215,7 +231,11 @@ func RunQuery[T any](ctx context.Context, a *App, read func(*Connection, context
 func BuildQueryCall[T any](a *App, read func(*Connection, context.Context) (*T, error), printText func(*T)) func(context.Context, *Connection) error {
 	return func(ctx context.Context, c *Connection) error {
 		c.PrintsDisputed = true
-		response, err := read(c, ctx)
+		var response *T
+		err := c.ReadQuery(ctx, func() (isConclusive bool, err error) {
+			response, err = read(c, ctx)
+			return true, err
+		})
 		if err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (a *App) MarkUnknownOutcome(err error) error {
 		return WithExitCode(ExitUnknownOutcome, err)
 	case hasExitCode:
 		return err
-	case isUnconnected, isTLSError(err), errors.Is(err, client.ErrOutcomeUnknown),
+	case isUnconnected, isTLSError(err), errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, client.ErrNoCurrentBlock),
 		code != "" && !slices.Contains(refusalCodes, code), a.writeErr != nil && errors.Is(err, a.writeErr):
 		return WithExitCode(ExitUnknownOutcome, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"marlowe.example/marrow/client"
@@ -57,11 +58,14 @@ func readExactIDs(input io.Reader) (ids []string, _ error) {
 // resolvePayments sends nothing if one of ids is not a payment that key may end.
 func (r *resolution) resolvePayments(ctx context.Context, c *app.Connection, key types.Signer, ids []string) error {
 	var lookups []client.Lookup
-	err := submit.ConfirmRefusal(ctx, r.app, c, func() (err error) {
-		if err = r.identifySigner(ctx, c, key); err == nil {
-			lookups, err = r.lookUpPayments(ctx, c, ids)
+	err := submit.ConfirmRefusal(ctx, r.app, c, func() error {
+		if err := r.identifySigner(ctx, c, key); err != nil {
+			return err
 		}
-		return err
+		return c.ReadCurrent(ctx, func() (isConclusive bool, err error) {
+			lookups, err = r.lookUpPayments(ctx, c, ids)
+			return !slices.ContainsFunc(lookups, func(lookup client.Lookup) bool { return lookup.Receipt == nil }), err
+		})
 	})
 	if err != nil {
 		return err

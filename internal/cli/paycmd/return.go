@@ -43,7 +43,7 @@ func NewReturnCommand(a *app.App) *cobra.Command {
 	flags.StringVar(&f.amount, "amount", "", "decimal `AMOUNT` to return (default all that is not yet returned)")
 	addReasonFlag(command, &f.request.Reason)
 	flags.StringVar(&f.request.Name, "id", "",
-		"`NAME` of this return among those of the payment; without one, a return of the same amount is a repeat")
+		"`NAME` of this return among those of the payment; without one, a return of the same amount is a repeat, also of a rejected one")
 	flags.StringArrayVar(&f.proofPaths, "proof", nil,
 		"when signing offline, the receipt `FILE` of the payment, and of each earlier return of it (repeatable)")
 	command.MarkFlagsRequiredTogether("sign-only", "proof")
@@ -63,6 +63,11 @@ func (f *returnFlags) newSubmission(a *app.App) *submit.Submission {
 	s.DeriveID = func(ctx context.Context, c *app.Connection, payee string) (_ string, err error) {
 		transfer, err = f.prepareReturn(ctx, newOnlineOutcomeSource(a, c), c.Config.Genesis, payee)
 		return transfer.ID, err
+	}
+	s.ConfirmReceipt = func(ctx context.Context, c *app.Connection, receipt *types.Receipt) (*types.Receipt, error) {
+		source, decimals := newOnlineOutcomeSource(a, c), c.Config.Genesis.Decimals
+		receipt, err := returns.ConfirmRejection(ctx, c.Client, source, decimals, f.request, receipt, c.StartedAt)
+		return receipt, app.WithExitCode(app.ExitUnknownOutcome, err)
 	}
 	s.FindIDOwner = func(ctx context.Context, c *app.Connection) (string, error) {
 		lookup, err := c.GetOutcome(ctx, f.request.Payer, f.request.PaymentID)
@@ -90,13 +95,13 @@ func (f *returnFlags) newSubmission(a *app.App) *submit.Submission {
 func (f *returnFlags) prepareReturn(
 	ctx context.Context, source returns.OutcomeSource, genesis *types.Genesis, payee string,
 ) (_ types.Transfer, err error) {
-	request := f.request
+	request := &f.request
 	if request.Payee = payee; f.amount != "" {
 		if request.Amount, err = app.ParsePositiveAmount("--amount", f.amount, genesis); err != nil {
 			return types.Transfer{}, err
 		}
 	}
-	next, err := returns.Prepare(ctx, source, genesis.Decimals, request)
+	next, err := returns.Prepare(ctx, source, genesis.Decimals, *request)
 	if refusal, isRefused := errors.AsType[returns.NotSettledError](err); isRefused && !refusal.Status.HasReceipt() {
 		err = submit.UnprovenStatusError{Cause: err}
 	} else if isRefused && refusal.Status.IsOpen() {

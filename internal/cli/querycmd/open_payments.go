@@ -78,7 +78,11 @@ func (l *openPaymentListing) writeList(ctx context.Context, c *app.Connection, o
 		if query.Limit = openPaymentPageSize; l.maxCount > 0 {
 			query.Limit = int(min(l.maxCount-l.count, openPaymentPageSize))
 		}
-		page, err := c.ListOpenPayments(ctx, query)
+		var page *client.OpenPaymentList
+		err := c.ReadQuery(ctx, func() (isConclusive bool, err error) {
+			page, err = c.ListOpenPayments(ctx, query)
+			return true, err
+		})
 		if err == nil && isFirst {
 			err = l.writeHeader(output)
 		}

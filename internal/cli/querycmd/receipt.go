@@ -1,6 +1,7 @@
 package querycmd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,18 +30,29 @@ func NewReceiptCommand(a *app.App) *cobra.Command {
 		return a.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error {
 			c.PrintsDisputed = true
 			var lookup *client.Lookup
-			err := submit.ConfirmRefusal(ctx, a, c, func() (err error) {
-				if lookup, err = lookUpOutcome(ctx, c, member, id); err != nil || lookup.Status != types.StatusUnknown {
-					return err
+			var paymentID string
+			err := c.ReadQuery(ctx, func() (isConclusive bool, err error) {
+				latest, err := lookUpOutcome(ctx, c, member, cmp.Or(paymentID, id))
+				if err == nil && latest.Status == types.StatusUnknown && paymentID == "" {
+					if paymentID, err = search.findID(ctx, a, c, id); err == nil && paymentID != "" {
+						a.PrintLine("%q is a reference of the payment %q", id, paymentID)
+						latest, err = lookUpOutcome(ctx, c, member, paymentID)
+					}
 				}
-				paymentID, err := search.findID(ctx, a, c, id)
-				if err == nil && paymentID != "" {
-					a.PrintLine("%q is a reference of the payment %q", id, paymentID)
-					lookup, err = lookUpOutcome(ctx, c, member, paymentID)
+				if err != nil {
+					return true, err
 				}
-				return err
+				lookup = latest
+				return lookup.Status.IsFinal() || (waits && lookup.Status.IsOpen()) || c.Dispute.Load() != nil, nil
 			})
-			if err != nil {
+			// While finality waits, the receipt of an open payment still proves that it was open.
+			isUnconfirmed := errors.Is(err, client.ErrNoCurrentBlock) && lookup != nil
+			if isUnconfirmed && lookup.Receipt != nil {
+				verdict := fmt.Errorf("the payment was %s at height %d, but %w", lookup.Status, lookup.Height, err)
+				return submit.ReportVerdict(ctx, a, c, lookup.Receipt, receiptPath, lookup.Receipt, verdict)
+			} else if isUnconfirmed {
+				a.PrintNote("%v", err)
+			} else if err != nil {
 				return err
 			}
 			if c.Dispute.Load() != nil {

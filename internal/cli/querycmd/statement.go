@@ -58,6 +58,7 @@ func NewStatementCommand(a *app.App) *cobra.Command {
 			if err := a.SelectReadTrust(ctx, c); err != nil {
 				return err
 			}
+			query.ReadCurrent = c.ReadQuery
 			query.Client, query.PauseTimeout = c.Client, func() func() {
 				c.Timer.Stop()
 				return c.ResetTimeout

@@ -25,18 +25,26 @@ func checkUnsigned(transaction *types.Transaction, key types.PublicKey, member *
 	return counts.CheckTransfers(transaction.Transfers)
 }
 
-// ConfirmRefusal runs check, which sends nothing. If its error would give ExitFailure without a proof, it runs check
-// again at a current block: a node can lack the blocks of an earlier run for seconds before it reports that it is behind.
+// ConfirmRefusal runs check, which sends nothing. If its error would give ExitFailure without a proof, or ExitOpenPayment,
+// it runs check again until it passes or has failed at a current block.
 func ConfirmRefusal(ctx context.Context, a *app.App, c *app.Connection, check func() error) error {
-	refusal := check()
-	_, hasExitCode := errors.AsType[app.ExitError](a.MarkUnknownOutcome(refusal))
-	if refusal == nil || hasExitCode || a.HasNewID || ctx.Err() != nil {
+	var refusal error
+	isFirstConclusive, isFirst := false, true
+	err := c.ReadCurrent(ctx, func() (isConclusive bool, _ error) {
+		refusal = check()
+		exit, hasExitCode := errors.AsType[app.ExitError](a.MarkUnknownOutcome(refusal))
+		isConclusive = refusal == nil || (hasExitCode && app.GetExitCode(exit) != app.ExitOpenPayment) || ctx.Err() != nil
+		isFirstConclusive, isFirst = isFirst && isConclusive, false
+		return isConclusive, nil
+	})
+	if a.HasNewID {
+		return refusal // No earlier run can have used the ID, so its transfer is unpaid in any case.
+	} else if err != nil {
+		return app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("%s, but %w", refusal.Error(), err))
+	} else if isFirstConclusive {
 		return refusal
 	}
-	if err := c.WaitForCurrentBlock(ctx); err != nil {
-		return app.NewUnconfirmedError(refusal, err)
-	}
-	if refusal = check(); client.GetCode(refusal) == client.CodeUnknownAccount {
+	if client.GetCode(refusal) == client.CodeUnknownAccount {
 		if _, err := c.ProveAccountCounts(ctx); err != nil {
 			return app.NewUnconfirmedError(refusal, err)
 		}

@@ -34,6 +34,8 @@ type Submission struct {
 	MatchesEarlierEncoding func(ctx context.Context, c *app.Connection, stored *types.Operation, member *client.Member) (bool, error)
 	// DeriveID, unless nil, replaces --id. It is called again if its ID has a conflict.
 	DeriveID func(ctx context.Context, c *app.Connection, member string) (string, error)
+	// ConfirmReceipt, unless nil, may replace the item's receipt by that of another attempt.
+	ConfirmReceipt func(ctx context.Context, c *app.Connection, receipt *types.Receipt) (*types.Receipt, error)
 	// FindIDOwner is set with DeriveID. It returns the only member that can have used the ID, or "".
 	FindIDOwner func(ctx context.Context, c *app.Connection) (string, error)
 	// SigningKey is set before build is called. It is nil for a threshold key.
@@ -120,6 +122,13 @@ func RunSubmission(ctx context.Context, a *app.App, s *Submission) error {
 			}
 			contestedID, result.ID, result.Status = result.ID, "", types.StatusUnknown
 			receipt, err = settleItem(ctx, a, c, s, key, result)
+		}
+		if err == nil && s.ConfirmReceipt != nil {
+			if receipt, err = s.ConfirmReceipt(ctx, c, receipt); err != nil {
+				result.Status = types.StatusUnknown
+			} else if receipt.ID != result.ID {
+				result.ID, result.IsRepeat = receipt.ID, true
+			}
 		}
 		if err == nil {
 			receipt, err = ReadLatest(ctx, a, c, receipt, s.Waits)

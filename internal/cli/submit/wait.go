@@ -18,14 +18,19 @@ func AddWaitFlag(command *cobra.Command, waits *bool) {
 
 // ReadLaterOutcomes calls handle for each of one member's open payments that has ended, with its index in receipts.
 // With waits, it first waits for all to end: for --timeout, or else for the default one after the last deadline.
-// That timeout is no error, because the payments are then known to be open.
+// That timeout is no error if a current block shows that the payments are still open.
 func ReadLaterOutcomes(
 	ctx context.Context, a *app.App, c *app.Connection, receipts []*types.Receipt, waits bool, handle func(index int, final *types.Receipt),
 ) (err error) {
+	latest := slices.Clone(receipts)
+	recordFinal := func(index int, final *types.Receipt) {
+		latest[index] = final
+		handle(index, final)
+	}
 	switch {
 	case len(receipts) == 0:
 	case waits:
-		err = waitForLaterOutcomes(ctx, a, c, receipts, handle)
+		err = waitForLaterOutcomes(ctx, a, c, receipts, recordFinal)
 	default:
 		// A submission returns the first outcome, and gridlock resolution can end a payment in that very block.
 		query := client.LookupRequest{Member: receipts[0].Member}
@@ -36,9 +41,12 @@ func ReadLaterOutcomes(
 		lookups, err = c.LookupOutcomes(ctx, query)
 		for index, lookup := range lookups {
 			if lookup.Status.IsFinal() {
-				handle(index, lookup.Receipt)
+				recordFinal(index, lookup.Receipt)
 			}
 		}
+	}
+	if err == nil {
+		err = c.ConfirmOpenReceipts(ctx, latest, c.StartedAt, handle)
 	}
 	return app.WithExitCode(app.ExitUnknownOutcome, err)
 }

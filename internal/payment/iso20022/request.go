@@ -119,8 +119,12 @@ func (r *requestReader) readLevel(levels []string, inherited fields) (fields, er
 func (r *requestReader) addAction(f fields) error {
 	layout := r.layout
 	r.ID = f[layout.messageIDPath]
+	id := f[layout.idPath]
+	if r.Kind == KindReturn && strings.EqualFold(id, NotProvided) {
+		id = "" // The ID names the return, so a placeholder would make it a repeat of another one.
+	}
 	a := Action{
-		ID:                cmp.Or(f[layout.idPath], r.ID+"/"+strconv.Itoa(len(r.Actions)+1)),
+		ID:                cmp.Or(id, r.ID+"/"+strconv.Itoa(len(r.Actions)+1)),
 		References:        References{f["OrgnlInstrId"], f["OrgnlEndToEndId"], f["OrgnlTxId"], strings.ToLower(f["OrgnlUETR"])},
 		OriginalMessageID: f.getFirst(originalMessageIDPaths...), OriginalMessageName: f.getFirst(originalMessageNamePaths...),
 		ClearingReference: f[layout.clearingPath],

@@ -16,8 +16,8 @@ import (
 const (
 	// firstPageSize is the number of IDs in the first lookup of a payment's returns. It doubles with each further one.
 	firstPageSize = 4
-	// maxConfirmedAttempts bounds the lookups that the sender of one entry can cause.
-	maxConfirmedAttempts = 100
+	// maxAttempts bounds the returns of one payment, and so the lookups that the sender of one entry can cause.
+	maxAttempts = 100
 )
 
 // OutcomeSource returns verified outcomes, as client.Client.LookupOutcomes does.
@@ -110,9 +110,11 @@ func (h *history) addAttempt(lookup *client.Lookup) (hasOutcome bool, _ error) {
 	}
 	switch {
 	case isRejected && isReturn:
+		attempt.isRemainder = attempt.Amount == h.computeRemainder()
 		h.rejected = append(h.rejected, attempt)
 	case isRejected:
 	case isReturn && receipt.Status == types.StatusSettled:
+		attempt.isRemainder = attempt.Amount >= h.computeRemainder()
 		h.returnedAmount += min(attempt.Amount, h.computeRemainder())
 		h.settled = append(h.settled, attempt)
 	default:
@@ -129,7 +131,7 @@ func ConfirmEntry(ctx context.Context, source OutcomeSource, decimals uint8, ent
 	transfer := types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Memo: entry.Memo}
 	claim, isReturn := transfer.ParseReturnClaim()
 	number, _ := strconv.Atoi(entry.ID[strings.LastIndexByte(entry.ID, '-')+1:]) // A malformed number gives 0.
-	if !isReturn || types.ValidateID(claim.OriginalID) != nil || number < 1 || number > maxConfirmedAttempts {
+	if !isReturn || types.ValidateID(claim.OriginalID) != nil || number < 1 || number > maxAttempts {
 		return types.ReturnClaim{}, nil //nolint:nilerr // No payment has an invalid ID.
 	}
 	request := Request{Payer: entry.To.Member, PaymentID: claim.OriginalID, Payee: entry.From.Member}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/run"
@@ -20,7 +21,7 @@ import (
 // CodeExceedsPayment refuses a return of more than the earlier returns leave of the payment.
 const CodeExceedsPayment client.Code = "exceeds_payment"
 
-// Request describes one return. Repeating it pays nothing twice.
+// Request describes one return. Like an ID, it has one outcome, so a delayed repeat cannot pay what was reported as rejected.
 type Request struct {
 	// Payer and PaymentID name the payment. PaymentID may be a secondary ID.
 	Payer, PaymentID string
@@ -50,6 +51,8 @@ type Return struct {
 	Receipt *types.Receipt
 	// IsRepeat is set if the return had its outcome before the call.
 	IsRepeat bool
+	// isRemainder is set for an earlier attempt to return all that remained.
+	isRemainder bool
 }
 
 // Prepare returns the earlier return that request repeats, or else the transfer to sign. If another signer takes its
@@ -80,6 +83,10 @@ func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request 
 			types.FormatAmount(original.Amount, decimals), types.FormatAmount(h.returnedAmount, decimals),
 			types.FormatAmount(next.Amount, decimals))
 	}
+	if h.attemptCount >= maxAttempts {
+		return nil, client.NewProblem(client.CodeInvalidRequest,
+			"the payment has %d settled or rejected returns, which is the limit: pay the rest back as a plain payment", h.attemptCount)
+	}
 	if request.Amount > 0 {
 		next.Amount = request.Amount
 	}
@@ -88,37 +95,68 @@ func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request 
 
 // findRepeat returns the return that a request with claim and amount repeats, or nil.
 func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, error) {
-	if claim.Name == "" && amount == 0 {
-		if h.computeRemainder() > 0 {
-			return nil, nil
-		}
-		return &h.settled[len(h.settled)-1], nil
-	}
-	candidates := h.settled
-	if claim.Name != "" {
-		// Like an ID, a name has one outcome. So a delayed repeat cannot pay what was reported as rejected.
-		candidates = slices.Concat(h.settled, h.rejected)
-	}
+	// An earlier release tried a rejected return without a name again, so a settled attempt takes precedence.
+	candidates, isOfRemainder := slices.Concat(h.settled, h.rejected), claim.Name == "" && amount == 0
+	var conflicting *Return
 	for index := range candidates {
-		earlier := &candidates[index]
+		earlier, isSettled := &candidates[index], index < len(h.settled)
 		earlierClaim, _ := earlier.ParseReturnClaim()
-		hasAmount := amount == 0 || amount == earlier.Amount
+		hasAmount := amount == earlier.Amount || (amount == 0 && (claim.Name != "" || earlier.isRemainder))
 		switch {
-		case earlierClaim.Name != claim.Name || (claim.Name == "" && !hasAmount):
-		case hasAmount && earlierClaim == claim:
+		case earlierClaim.Name != claim.Name:
+		case hasAmount && (earlierClaim == claim || (isOfRemainder && isSettled)):
 			return earlier, nil
-		default:
-			return nil, client.NewProblem(client.CodeIDConflict,
-				"this return was %s with another amount or reason as %q at height %d: %s",
-				earlier.Receipt.Status, earlier.ID, earlier.Receipt.Height, run.DescribeContent(earlier.Receipt))
+		case conflicting == nil && (claim.Name != "" || (hasAmount && isSettled)):
+			conflicting = earlier
 		}
+	}
+	if conflicting != nil {
+		return nil, client.NewProblem(client.CodeIDConflict, "this return was %s with another amount or reason as %q at height %d: %s",
+			conflicting.Receipt.Status, conflicting.ID, conflicting.Receipt.Height, run.DescribeContent(conflicting.Receipt))
+	}
+	if isOfRemainder && h.computeRemainder() == 0 {
+		return &h.settled[len(h.settled)-1], nil
 	}
 	return nil, nil
 }
 
+// ConfirmRejection returns the receipt of a later attempt that has settled request, or else receipt, which is that of an attempt.
+// An earlier release may have made such an attempt before requestTime, in a block that a node still lacks.
+func ConfirmRejection(
+	ctx context.Context, c *client.Client, source OutcomeSource, decimals uint8, request Request, receipt *types.Receipt, requestTime time.Time,
+) (*types.Receipt, error) {
+	if receipt.Status != types.StatusRejected || request.Name != "" || c.IsBlockCurrent(ctx, receipt.BlockTime, requestTime) {
+		return receipt, nil
+	}
+	err := c.ReadCurrent(ctx, func() (isConclusive bool, _ error) {
+		latest, err := Prepare(ctx, source, decimals, request)
+		if err == nil && latest.IsRepeat {
+			receipt = latest.Receipt
+		}
+		return receipt.Status == types.StatusSettled, err
+	})
+	return receipt, err
+}
+
 // Execute signs and sends the result of Prepare, until one has an outcome. After a rejection, for example for lack
-// of funds, another call makes a new attempt unless request has a Name. With an error, a result that is not nil may still settle.
+// of funds, a new attempt needs a new Name. With an error, a result that is not nil may have settled or still settle.
 func Execute(ctx context.Context, c *client.Client, genesis *types.Genesis, key crypto.Signer, request Request) (*Return, error) {
+	requestTime := time.Now()
+	sent, err := sendAttempts(ctx, c, genesis, key, request)
+	if err != nil {
+		return sent, err
+	}
+	receipt, err := ConfirmRejection(ctx, c, c.LookupOutcomes, genesis.Decimals, request, sent.Receipt, requestTime)
+	if err != nil {
+		return &Return{Transfer: sent.Transfer}, err
+	} else if receipt.ID != sent.ID {
+		sent.Transfer, err = receipt.ParseTransfer(genesis.Decimals)
+		sent.Receipt, sent.IsRepeat = receipt, true
+	}
+	return sent, err
+}
+
+func sendAttempts(ctx context.Context, c *client.Client, genesis *types.Genesis, key crypto.Signer, request Request) (*Return, error) {
 	for {
 		next, err := Prepare(ctx, c.LookupOutcomes, genesis.Decimals, request)
 		if err != nil || next.IsRepeat {

@@ -2,6 +2,7 @@
 package statement
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"time"
@@ -28,6 +29,8 @@ type Query struct {
 	ReportUnproven func(subject string)
 	// PauseTimeout is called before each entry is written, and its result afterwards: a slow reader of the output is no timeout.
 	PauseTimeout func() (restart func())
+	// ReadCurrent, unless nil, replaces Client.ReadCurrent.
+	ReadCurrent func(ctx context.Context, read func() (isConclusive bool, _ error)) error
 }
 
 // SplitSelector returns the Account and Member fields of the client's queries.
@@ -40,10 +43,26 @@ func SplitSelector(selector types.AccountSelector) (account types.Account, membe
 
 // WriteStatement writes no closing balance unless the stream has ended and the statement passes verification.
 func (q *Query) WriteStatement(ctx context.Context, format Format, output io.Writer) error {
+	readCurrent := q.ReadCurrent
+	if readCurrent == nil {
+		readCurrent = q.Client.ReadCurrent
+	}
+	var outputErr error
+	err := readCurrent(ctx, func() (isConclusive bool, err error) {
+		hasOutput := false
+		if err = q.readStatement(ctx, format, output, func() { hasOutput = true }); hasOutput {
+			outputErr, err = err, nil // A repeat would write the entries twice.
+		}
+		return true, err
+	})
+	return cmp.Or(err, outputErr)
+}
+
+func (q *Query) readStatement(ctx context.Context, format Format, output io.Writer, onOpening func()) error {
 	request := client.StatementQuery{From: q.From, To: q.To, ProvesAbsentDetails: q.HasDetails}
 	request.Account, request.Member = SplitSelector(q.Selector)
 	closing, err := q.Client.ReadStatement(ctx, request, func(opening *client.StatementOpening) error {
-		if !opening.IsProven {
+		if onOpening(); !opening.IsProven {
 			q.ReportUnproven("The opening balance")
 		}
 		return format.WriteOpening(output, opening)
