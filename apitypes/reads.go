@@ -181,11 +181,12 @@ type BlockCounts struct {
 	TransferCount    int `json:"transfer_count"`
 	OperationCount   int `json:"operation_count"`
 	SecondaryIDCount int `json:"secondary_id_count,omitzero"`
-	SettledCount     int `json:"settled_count"`
-	RejectedCount    int `json:"rejected_count"`
-	DuplicateCount   int `json:"duplicate_count"`
-	EntryCount       int `json:"entry_count"`
-	PenaltyCount     int `json:"penalty_count"`
+	// SettledCount counts the payments that have moved money in the block, also those that were open before.
+	SettledCount   int `json:"settled_count"`
+	RejectedCount  int `json:"rejected_count"`
+	DuplicateCount int `json:"duplicate_count"`
+	EntryCount     int `json:"entry_count"`
+	PenaltyCount   int `json:"penalty_count"`
 	// OpenedCount counts the items that are reserved or queued, and ClosedCount the final outcomes of open payments.
 	OpenedCount int `json:"opened_count,omitzero"`
 	ClosedCount int `json:"closed_count,omitzero"`

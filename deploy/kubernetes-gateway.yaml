@@ -36,6 +36,7 @@ spec:
             - --key=payment.key
             - --decryption-key=decryption.key
             - --client-token-file=client.token
+            - --metrics-token-file=metrics.token
             - --tls-certificate=tls.crt
             - --tls-key=tls.key
           env:

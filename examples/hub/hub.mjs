@@ -11,12 +11,12 @@ const findText = (xml, name) => findAll(xml, name)[0];
 const parseCents = (amount) => Math.round(Number(amount) * 100);
 let answerCount = 0;
 
-// Every request is safe to repeat, so a hub repeats each one until it has an answer.
+// Every request is safe to repeat, so a hub repeats each one until it has an answer. After a load balancer's 502 or 504, it may have paid.
 async function callGateway(hub, path, body) {
   for (;; await new Promise((resolve) => setTimeout(resolve, 500))) {
     const response = await fetch(hub.url + path, { method: body ? 'POST' : 'GET', headers, body }).catch(() => null);
     const text = await response?.text().catch(() => undefined);
-    if (text === undefined || [202, 429, 503].includes(response.status)) continue;
+    if (text === undefined || [202, 408, 429].includes(response.status) || response.status >= 500) continue;
     assert(response.ok, text);
     if (outputDirectory && text.startsWith('<')) writeFileSync(`${outputDirectory}/${++answerCount}.xml`, text);
     return { text, cursor: response.headers.get('Marrow-Cursor') };

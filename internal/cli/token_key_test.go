@@ -32,7 +32,7 @@ func TestMemberKeepsAllItsKeysInAToken(t *testing.T) {
 	f.requireOutput(app.ExitSuccess, "member keys --remove-payment-key "+payment+" --sign-only --member member-0 --expires-in 1h --key "+owner, "approvals")
 	f.requireInvoices("1", decryption)
 	f.requireOutput(app.ExitFailure, camtCommand+"member-0/0 --key "+owner, "cannot decrypt")
-	f.requireOutput(app.ExitFailure, "transfer --to member-1 --amount 1 --key "+decryption, "cannot sign")
+	f.requireOutput(app.ExitUsage, "transfer --to member-1 --amount 1 --key "+decryption, "cannot sign")
 }
 
 func TestErrorsOfCommandsOmitThePIN(t *testing.T) {

@@ -65,6 +65,9 @@ type Config struct {
 	// OwnsProcess lets the gateway schedule the collections of garbage.
 	OwnsProcess bool
 
+	// MetricsToken, unless empty, reads /metrics without the hub's credential. It must differ from Token.
+	MetricsToken string
+
 	Token  string
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -110,6 +113,9 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	if config.Token == "" && (config.TLS == nil || config.TLS.ClientCAs == nil) {
 		return nil, errors.New("a gateway needs a client token or client certificates, because each client can spend")
 	}
+	if config.MetricsToken != "" && config.MetricsToken == config.Token {
+		return nil, errors.New("the metrics token equals the client token, which can spend: generate another one")
+	}
 	config.Timeout, config.InstantTimeout = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.InstantTimeout, DefaultInstantTimeout)
 	config.TimeZone = cmp.Or(config.TimeZone, time.UTC)
 	g := &Gateway{config: config, signer: &monitoredSigner{Signer: config.Key, logger: config.Logger}}
@@ -141,7 +147,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.metrics = newMetrics(g)
 	g.front = api.NewFront(api.FrontConfig{
 		Title: "Marrow gateway", Logger: config.Logger, Token: config.Token, TLS: config.TLS, ReportProblem: g.reportProblem,
-		ReadInterval: readInterval,
+		ReadInterval: readInterval, MetricsToken: config.MetricsToken,
 	})
 	g.registerRoutes()
 	return g, nil

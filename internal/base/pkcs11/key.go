@@ -38,6 +38,11 @@ type Key struct {
 	isClosed          bool
 }
 
+// UnavailableError is a failure to reach a key or to use it, which may be temporary unless it matches ErrPIN.
+type UnavailableError struct{ error }
+
+func (e UnavailableError) Unwrap() error { return e.error }
+
 // OpenKey logs in to the token, and finds the only private key that matches the URI. promptPIN may be nil.
 func OpenKey(uriText string, promptPIN PINPrompt) (*Key, error) {
 	return newKey(uriText, "", promptPIN)
@@ -55,7 +60,7 @@ func newKey(uriText string, newCurve Curve, promptPIN PINPrompt) (*Key, error) {
 	}
 	k := &Key{uri: parsed, callTimeout: defaultCallTimeout}
 	if k.helper, k.description, err = k.connectToken(newCurve, promptPIN); err != nil {
-		return nil, fmt.Errorf("%v: %w", k, err)
+		return nil, UnavailableError{fmt.Errorf("%v: %w", k, err)}
 	}
 	return k, nil
 }
@@ -152,9 +157,9 @@ func (k *Key) useKey(method string, input []byte, checkResult func([]byte) error
 			}
 		}
 		if errors.Is(err, ErrMessageTooLong) {
-			break
+			return nil, fmt.Errorf("%v: %w", k, err)
 		}
 		k.discardHelper(h, err)
 	}
-	return nil, fmt.Errorf("%v: %w", k, err)
+	return nil, UnavailableError{fmt.Errorf("%v: %w", k, err)}
 }

@@ -129,7 +129,7 @@ func (a *App) CallNodes(ctx context.Context, call func(context.Context, *Connect
 
 func (a *App) openConnection(ctx context.Context, cancel context.CancelCauseFunc, c *Connection) (err error) {
 	if c.Config, err = a.loadClientConfig(); err != nil {
-		return err
+		return WithExitCode(ExitUsage, err)
 	}
 	if c.Config.Genesis != nil {
 		if err := a.configureTrust(c); err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"marlowe.example/marrow/client"
@@ -50,13 +51,15 @@ var refusalCodes = []client.Code{
 }
 
 // MarkUnknownOutcome decides the exit code of every command that submits or looks up outcomes. This run or an
-// earlier one may have settled the same IDs, so a failure of a node or of the output must not give ExitFailure.
+// earlier one may have settled the same IDs, so a failure of a node, a token, a file or the output must not give ExitFailure.
 func (a *App) MarkUnknownOutcome(err error) error {
 	if err == nil && a.writeErr != nil {
 		err = fmt.Errorf("the command succeeded, but its output is incomplete: %w", a.writeErr)
 	}
 	_, hasExitCode := errors.AsType[ExitError](err)
 	_, isUnconnected := errors.AsType[connectionError](err)
+	_, isKeyUnavailable := errors.AsType[pkcs11.UnavailableError](err)
+	_, isFileError := errors.AsType[*fs.PathError](err)
 	code := client.GetCode(err)
 	switch {
 	case isUnconnected && a.HasNewID:
@@ -65,11 +68,23 @@ func (a *App) MarkUnknownOutcome(err error) error {
 		return WithExitCode(ExitUnknownOutcome, err)
 	case hasExitCode:
 		return err
-	case isUnconnected, isTLSError(err), errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, client.ErrNoCurrentBlock),
+	case errors.Is(err, pkcs11.ErrPIN):
+		return WithExitCode(ExitUsage, err) // Each repeat would cost an attempt.
+	case isUnconnected, isKeyUnavailable, isTLSError(err), errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, client.ErrNoCurrentBlock),
 		code != "" && !slices.Contains(refusalCodes, code), a.writeErr != nil && errors.Is(err, a.writeErr):
 		return WithExitCode(ExitUnknownOutcome, err)
+	case isFileError:
+		return WithExitCode(ExitUsage, err)
 	}
 	return err
+}
+
+// MarkUnusableKey decides the exit code for a signing key that cannot be loaded. An earlier run may have paid with it.
+func MarkUnusableKey(err error) error {
+	if _, isUnavailable := errors.AsType[pkcs11.UnavailableError](err); isUnavailable && !errors.Is(err, pkcs11.ErrPIN) {
+		return WithExitCode(ExitUnknownOutcome, err)
+	}
+	return WithExitCode(ExitUsage, err)
 }
 
 // MarkRemovedKey makes an error of IdentifyMember an unknown outcome, for a command that pays a file.

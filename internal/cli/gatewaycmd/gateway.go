@@ -29,12 +29,12 @@ import (
 )
 
 type gatewayFlags struct {
-	listenAddress, keyReference, tokenPath           string
-	certificatePath, tlsKeyPath, clientAuthorityPath string
-	sourceAccount, directoryPath, currency           string
-	decryptionKeyReferences                          []string
-	confirmsNewMessages                              bool
-	instantTimeout                                   time.Duration
+	listenAddress, keyReference, tokenPath, metricsTokenPath string
+	certificatePath, tlsKeyPath, clientAuthorityPath         string
+	sourceAccount, directoryPath, currency                   string
+	decryptionKeyReferences                                  []string
+	confirmsNewMessages                                      bool
+	instantTimeout                                           time.Duration
 }
 
 // NewGatewayCommand returns "marrow gateway".
@@ -52,6 +52,7 @@ wait for the ledger (default 30s), and --json selects logs in JSON.`
 	submit.AddKeyFlag(command, &f.keyReference)
 	keycmd.AddDecryptionKeysFlag(command, &f.decryptionKeyReferences, "decryption-key", ", for the details of payments")
 	flags.StringVar(&f.tokenPath, "client-token-file", "", "`FILE` with the bearer token that the hub must send")
+	flags.StringVar(&f.metricsTokenPath, "metrics-token-file", "", "`FILE` with a bearer token that can only read /metrics")
 	flags.StringVar(&f.certificatePath, "tls-certificate", "", "PEM `FILE` with the gateway's certificate chain")
 	flags.StringVar(&f.tlsKeyPath, "tls-key", "", "PEM `FILE` with the key of --tls-certificate")
 	flags.StringVar(&f.clientAuthorityPath, "client-ca", "", "PEM `FILE` with the authorities of which the hub must present a certificate")
@@ -130,6 +131,9 @@ func (f *gatewayFlags) checkFlags(a *app.App) error {
 func (f *gatewayFlags) loadAccess(config *gateway.Config) (err error) {
 	if f.tokenPath != "" {
 		config.Token, err = home.ReadToken(f.tokenPath)
+	}
+	if err == nil && f.metricsTokenPath != "" {
+		config.MetricsToken, err = home.ReadToken(f.metricsTokenPath)
 	}
 	if err == nil && f.certificatePath != "" {
 		config.TLS, err = home.LoadServerTLS(f.certificatePath, f.tlsKeyPath, config.Logger)

@@ -147,7 +147,8 @@ func newListArchiveNodesCommand(a *app.App) *cobra.Command {
 					list.RequiredStoreCount, list.AttestedHeight)
 			}
 			if len(list.NextNodes) > 0 {
-				a.PrintLine("\nThis list takes effect once a majority of it has attested all pruned blocks:")
+				a.PrintLine("")
+				a.PrintLine("This list takes effect once a majority of it has attested all pruned blocks:")
 				a.PrintTable(view.ListArchiveNodeRows(list.NextNodes)...)
 			}
 			view.PrintArchiveNodeProblems(a, list)

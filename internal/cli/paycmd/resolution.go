@@ -107,7 +107,7 @@ func (r *resolution) runOnline(ctx context.Context) error {
 	}
 	ids, err := readStream(app.ResolveInput(r.idsPath), readExactIDs)
 	if err != nil {
-		return err
+		return r.app.MarkUnknownOutcome(err)
 	}
 	return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayments(ctx, c, key, ids) })
 }

@@ -29,7 +29,7 @@ func NewSubmitCommand(a *app.App) *cobra.Command {
 	command := a.NewCommand("submit FILE...", summary, func(ctx context.Context, paths []string) error {
 		documents, err := submit.ReadTransactionDocuments(paths)
 		if err = cmp.Or(err, submit.NewReceiptFile(receiptPath).CheckWritable()); err != nil {
-			return err
+			return a.MarkUnknownOutcome(err)
 		}
 		if count := len(documents[0].Transfers); receiptPath != "" && count > 1 {
 			return app.NewUsageError("--receipt holds one receipt, but the transaction has %d transfers: fetch "+

@@ -76,10 +76,10 @@ func (s *Submission) buildValidTransaction(genesis *types.Genesis, member *clien
 func ReadSigningKey(path string) (types.Signer, error) {
 	key, err := keycmd.ReadMemberKey(path)
 	if err != nil {
-		return nil, fmt.Errorf("--key must be a file or a PKCS#11 URI from 'marrow keys generate': %w", err)
+		return nil, app.MarkUnusableKey(fmt.Errorf("--key must be a file or an available PKCS#11 key from 'marrow keys generate': %w", err))
 	}
 	if key.Signer == nil {
-		return nil, fmt.Errorf("%s is a threshold key: create a file for its holders with --sign-only or 'marrow tx sign', and pass it to 'marrow tx approve'", path)
+		return nil, app.NewUsageError("%s is a threshold key: create a file for its holders with --sign-only or 'marrow tx sign', and pass it to 'marrow tx approve'", path)
 	}
 	return key.Signer, nil
 }

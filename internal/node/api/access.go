@@ -14,6 +14,7 @@ import (
 // buildHandler puts the access rules in front of the routes.
 func (f *Front) buildHandler() http.Handler {
 	crossOrigin, tokenHash := http.NewCrossOriginProtection(), sha256.Sum256([]byte(f.access.Token))
+	metricsTokenHash := sha256.Sum256([]byte(f.access.MetricsToken))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		path := r.URL.Path
 		isProbe := path == "/healthz" || path == "/readyz"
@@ -27,6 +28,9 @@ func (f *Front) buildHandler() http.Handler {
 			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "Host %.100q is not localhost or a loopback address", r.Host))
 		case crossOrigin.Check(r) != nil:
 			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeForbiddenOrigin, "cross-origin %s requests are not allowed", r.Method))
+		case path == "/metrics" && f.access.MetricsToken != "" && hasToken(r, metricsTokenHash):
+			markAuthorized(r)
+			f.mux.ServeHTTP(w, r)
 		case isProtected && f.access.requiresCertificate() && !hasClientCertificate(r):
 			f.writeProblem(w, apitypes.NewProblem(apitypes.CodeUnauthorized, "the connection has no client certificate"))
 		case isProtected && f.access.Token != "" && !hasToken(r, tokenHash):

@@ -44,6 +44,8 @@ type FrontConfig struct {
 	Title  string
 	Logger *slog.Logger
 	Token  string
+	// MetricsToken, unless empty, suffices for /metrics, and for nothing else.
+	MetricsToken string
 	// With TLS.ClientCAs, each protected path needs a verified client certificate, besides any Token.
 	TLS            *tls.Config
 	MaxConnections int

@@ -199,7 +199,7 @@ func (c *openChain) checkBlocks(x *Index) {
 			counts[outcome.Status()]++
 		}
 		s := testnet.Must(x.ReadSummary(block.Header.Height))
-		expected := []int{counts["settled"], counts["rejected"], counts["reserved"] + counts["queued"], len(block.Results.Later), len(slices.Collect(block.Entries()))}
+		expected := []int{countTransferEntries(block), counts["rejected"], counts["reserved"] + counts["queued"], len(block.Results.Later), len(slices.Collect(block.Entries()))}
 		if actual := []int{s.SettledCount, s.RejectedCount, s.OpenedCount, s.ClosedCount, s.EntryCount}; !slices.Equal(actual, expected) {
 			c.t.Fatalf("block %d has the counts %v, expected %v", block.Header.Height, actual, expected)
 		}

@@ -189,6 +189,15 @@ func checkReceipts(t *testing.T, x *Index, finalized *ledger.Finalized) {
 	}
 }
 
+func countTransferEntries(block *types.Block) (count int) {
+	for entry := range block.Entries() {
+		if entry.Kind == types.EntryTransfer {
+			count++
+		}
+	}
+	return count
+}
+
 func checkSummary(t *testing.T, x *Index, block *types.Block) {
 	expected := Summary{Header: block.Header, EntryCount: len(slices.Collect(block.Entries())), PenaltyCount: len(block.Results.Penalties)}
 	for rest := slices.Concat(block.Batches...); len(rest) > 0; expected.TransactionCount++ {
@@ -197,7 +206,8 @@ func checkSummary(t *testing.T, x *Index, block *types.Block) {
 		rest, expected.TransactionBytes = rest[len(transaction.Bytes):], expected.TransactionBytes+len(transaction.Bytes)
 	}
 	kindCounts := map[bool]*int{false: &expected.TransferCount, true: &expected.OperationCount}
-	outcomeCounts := []*int{&expected.SettledCount, &expected.DuplicateCount, &expected.RejectedCount}
+	expected.SettledCount = countTransferEntries(block)
+	outcomeCounts := []*int{new(int), &expected.DuplicateCount, &expected.RejectedCount}
 	for item := range block.Items() {
 		*kindCounts[item.Kind == types.ItemOperation]++
 		*outcomeCounts[item.Outcome]++

@@ -13,8 +13,10 @@ type Summary struct {
 	TransactionBytes int
 	// TransferCount, OperationCount and SecondaryIDCount divide the items by kind.
 	TransferCount, OperationCount, SecondaryIDCount int
-	// These four divide the transfers and operations by outcome. RejectedCount includes those that have timed out at once.
-	SettledCount, RejectedCount, DuplicateCount, OpenedCount int
+	// SettledCount is the number of payments that have moved money, at once or as later outcomes.
+	SettledCount int
+	// These count transfers and operations by their first outcome. RejectedCount includes those that have timed out at once.
+	RejectedCount, DuplicateCount, OpenedCount int
 	// ClosedCount is the number of later outcomes.
 	ClosedCount int
 	// EntryCount includes the entries of every kind.
@@ -38,11 +40,16 @@ func (x *blockQueries) ReadSummary(height uint64) (Summary, error) {
 		Header: layout.header, TransactionCount: int(layout.transactionCount), TransactionBytes: int(layout.transactionBytes),
 		TransferCount: primaryCount - int(layout.operationCount), OperationCount: int(layout.operationCount),
 		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
-		SettledCount: int(layout.settledCount), DuplicateCount: int(layout.duplicateCount),
+		SettledCount: layout.countSettledPayments(), DuplicateCount: int(layout.duplicateCount),
 		RejectedCount: primaryCount - int(layout.settledCount+layout.duplicateCount+layout.openedCount),
 		OpenedCount:   int(layout.openedCount), ClosedCount: layout.countLeaves() - layout.countItems(),
 		SecondaryIDCount: int(layout.secondaryIDCount),
 	}, nil
+}
+
+// countSettledPayments subtracts the entries of every other kind. settledCount has the items with that outcome, such as recalls.
+func (l *blockLayout) countSettledPayments() int {
+	return int(l.entryCount) - len(l.results.Penalties) - len(l.results.Deposits) - len(l.results.Payouts) - len(l.results.Rewards)
 }
 
 // FindHeight returns the first height, at least 1, whose block time is not before

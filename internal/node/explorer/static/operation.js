@@ -6,6 +6,7 @@ import { createElement } from './dom.js';
 import { formatMinorUnits, formatName } from './format.js';
 
 const AMOUNT_SUFFIX = '_minor_units';
+const KINDS_WITH_VALUE = ['set-parameter', 'approve-stake'];
 
 const isAmount = (name, { kind, parameter }) =>
   name.endsWith(AMOUNT_SUFFIX) || (name === 'value' && (kind === 'approve-stake' || parameter?.endsWith(AMOUNT_SUFFIX)));
@@ -29,4 +30,7 @@ export const describeOperation = (operation, genesis) => Object.fromEntries(Obje
     isAmount(name, operation) ? formatMinorUnits(value, genesis.decimals) : renderValue(name, value, genesis),
   ]));
 
-export const renderOperation = (operation, genesis) => renderFields(describeOperation(operation, genesis));
+/** Restores the proposed value 0, which the signed form of a proposal omits. */
+const addZeroValue = (operation) => (KINDS_WITH_VALUE.includes(operation.kind) ? { ...operation, value: operation.value ?? '0' } : operation);
+
+export const renderOperation = (operation, genesis) => renderFields(describeOperation(addZeroValue(operation), genesis));

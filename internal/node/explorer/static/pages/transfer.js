@@ -7,7 +7,7 @@ import { formatName, formatNumber, formatTime } from '../format.js';
 import { renderOperation } from '../operation.js';
 
 const EXPLANATION_BY_STATUS = {
-  unknown: 'This node knows no transfer with this ID. It may be pending on another node.',
+  unknown: 'This node knows no transfer that this member has paid with this ID. An ID belongs to the payer: for a received transfer, search with the paying member.',
   pending: 'This node has accepted the transfer, which is not final yet.',
   expired: 'The transaction expired without an outcome. The member can sign the same ID again.',
   reserved: 'The amount is reserved until the payee answers or the deadline passes. It is not paid yet.',
