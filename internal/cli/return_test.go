@@ -101,16 +101,33 @@ func TestConcurrentReturnsNeverExceedThePayment(t *testing.T) {
 	f.requirePaidAmount(returnedInvoice.Amount - 9*amount)
 }
 
-func TestRejectedPartialReturnIsTriedAgainUnlessItHasAName(t *testing.T) {
+func TestRejectedReturnIsTriedAgainOnlyUnderANewName(t *testing.T) {
 	f, command := newReturnFixture(t)
 	transfer := "transfer --amount 1000090 --key %s --to member-%d"
 	f.runCommand(app.ExitSuccess, fmt.Sprintf(transfer, f.writeKey(f.network.MemberKeys[1]), 0))
-	f.requireOutput(app.ExitFailure, command+" --amount 30 --id refund", "insufficient_funds")
-	f.requireOutput(app.ExitFailure, command+" --amount 30", "insufficient_funds")
+	allFlags := []string{" --amount 30 --id refund", " --amount 30", ""}
+	for _, flags := range allFlags {
+		f.requireOutput(app.ExitFailure, command+flags, "insufficient_funds")
+	}
 	f.runCommand(app.ExitSuccess, fmt.Sprintf(transfer, f.writeKey(f.network.MemberKeys[0]), 1))
-	f.requireOutput(app.ExitFailure, command+" --amount 30 --id refund", `"repeated": true`)
-	f.requireOutput(app.ExitSuccess, command+" --amount 30", types.NewReturn(returnedInvoice, 3).ID)
+	f.requireOutput(app.ExitSuccess, command+" --amount 30 --id second", types.NewReturn(returnedInvoice, 4).ID)
+	for _, flags := range allFlags {
+		f.requireOutput(app.ExitFailure, command+flags, `"repeated": true`)
+	}
 	f.requirePaidAmount(70_00)
+}
+
+func TestReturnIsRefusedBeyondTheAttemptsThatAReaderConfirms(t *testing.T) {
+	const maxAttempts = 100
+	f, command := newReturnFixture(t)
+	var attempts []types.Transfer
+	for number := 1; number < maxAttempts; number++ {
+		attempts = append(attempts, newPartialReturn(returnedInvoice, number, 1))
+	}
+	f.network.FinalizeItems(attempts...)
+	f.requireOutput(app.ExitSuccess, command+" --amount 1 --id last", types.NewReturn(returnedInvoice, maxAttempts).ID)
+	f.requireOutput(app.ExitFailure, command+" --amount 1 --id excess", "which is the limit")
+	f.requireOutput(app.ExitSuccess, command+" --amount 1 --id last", `"repeated": true`)
 }
 
 func newPartialReturn(payment types.Transfer, attemptNumber int, amount uint64) types.Transfer {

@@ -586,7 +586,11 @@ func replayBlock(b *types.Block) {
 	counts := &current.counts
 	primaryCount := itemCount - counts.SecondaryIDCount
 	counts.OperationCount, counts.RejectedCount = primaryCount-counts.TransferCount, len(current.rejections)
-	counts.SettledCount = primaryCount - counts.RejectedCount - counts.DuplicateCount - counts.OpenedCount
+	for _, moved := range entries[firstEntry:] {
+		if moved.kind == "transfer" {
+			counts.SettledCount++
+		}
+	}
 	counts.PenaltyCount, counts.EntryCount, counts.ClosedCount = len(b.Results.Penalties), len(entries)-firstEntry, len(leaves)-itemCount
 	blocks = append(blocks, current)
 }

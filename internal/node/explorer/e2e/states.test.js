@@ -168,6 +168,24 @@ test('a key replacement links to its operation, and the replaced validator expec
   assert.deepEqual([await readField(page, 'Next payment'), await readColumn(page, 'Reward')], ['None', ['1,234.50']]);
 });
 
+test('a proposed value of 0 is shown', async (context) => {
+  const page = await openPage(context, 'account?account=deposit/2', { baseURL });
+  await page.route('/v1/members/*/outcome*', async (request) => {
+    const json = await (await request.fetch()).json();
+    json.receipt.operation = { kind: 'create-proposal', proposal: { kind: 'set-parameter', parameter: 'mass_restart_percent' } };
+    await request.fulfill({ json });
+  });
+  await page.locator('td[data-label="Reference"] a').click();
+  await waitForHeading(page, 'Operation Settled');
+  assert.equal(await readField(page, 'Value'), '0');
+});
+
+test('a search by the payee says that an ID belongs to the payer', async (context) => {
+  const page = await openPage(context, 'search?query=member1%20paid-by-another', { baseURL });
+  await page.getByText('search with the paying member').waitFor();
+  assert.equal(await page.getByText('pending').count(), 0);
+});
+
 test('search offers both the block and the member of one number', async (context) => {
   const page = await openPage(context, 'search?query=3', { baseURL });
   for (const name of ['Member 3', 'Block 3']) {
