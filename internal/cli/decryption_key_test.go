@@ -77,7 +77,7 @@ func TestDecryptionKeyReadsThePaymentsOfItsTimeAndCannotSpend(t *testing.T) {
 	f.requireOutput(app.ExitSuccess, "watch member-1/0 --timeout 1s --key "+second, "RmtInf/Ustrd: Invoice 4")
 	f.requireOutput(app.ExitSuccess, "watch member-1/0 --timeout 1s --json --key "+second, `"RmtInf/Ustrd":"Invoice 4"`)
 
-	f.requireOutput(app.ExitFailure, "transfer --to member-0 --amount 1 --key "+second, "cannot sign")
+	f.requireOutput(app.ExitUsage, "transfer --to member-0 --amount 1 --key "+second, "cannot sign")
 	f.requireOutput(app.ExitFailure, "member keys --key "+nextOwner+" --add-payment-key "+second, "key scheme")
 	f.requireOutput(app.ExitUsage, "member set-decryption-key "+owner+" --key "+nextOwner, "--decryption")
 }

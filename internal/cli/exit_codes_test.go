@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -146,4 +147,66 @@ func TestRemovedKeyNeverDeniesASettledFile(t *testing.T) {
 	testnet.Must(0, os.Rename(f.writeGenesisFile(), filepath.Join(directory, home.GenesisFile)))
 	testnet.Must(0, repay.ParseFlags(strings.Fields(oldKeyFlag)))
 	apitest.AssertEqual(t, "exit code of repay", app.GetExitCode(repay.RunE(repay, []string{directory})), app.ExitUnknownOutcome)
+}
+
+func TestNoFailureReportsASettledPaymentAsUnpaid(t *testing.T) {
+	answerWith := func(status int, body string) func(*reportingFixture) {
+		return func(f *reportingFixture) {
+			f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if r.URL.Path == "/v1/status" {
+					node.ServeHTTP(w, r)
+					return
+				}
+				w.WriteHeader(status)
+				_, _ = io.WriteString(w, body)
+			})
+		}
+	}
+	for name, failure := range map[string]struct {
+		breakNode    func(*reportingFixture)
+		key, flags   string
+		lacksFiles   bool
+		expectedCode int
+	}{
+		"502":                {breakNode: answerWith(http.StatusBadGateway, "<html>"), flags: " --timeout 300ms", expectedCode: app.ExitUnknownOutcome},
+		"504":                {breakNode: answerWith(http.StatusGatewayTimeout, "<html>"), flags: " --timeout 300ms", expectedCode: app.ExitUnknownOutcome},
+		"404 of a proxy":     {breakNode: answerWith(http.StatusNotFound, "<html>"), expectedCode: app.ExitUnknownOutcome},
+		"page of a proxy":    {breakNode: answerWith(http.StatusOK, "<html>"), expectedCode: app.ExitUnknownOutcome},
+		"stopped node":       {breakNode: func(f *reportingFixture) { f.node.Stop() }, flags: " --timeout 300ms", expectedCode: app.ExitUnknownOutcome},
+		"unavailable token":  {key: "pkcs11:token=absent?module-path=/absent/module.so&pin-value=1234", expectedCode: app.ExitUnknownOutcome},
+		"malformed URI":      {key: "pkcs11:token", expectedCode: app.ExitUsage},
+		"missing key file":   {key: "/absent/member.key", expectedCode: app.ExitUsage},
+		"missing token file": {flags: " --token-file /absent/api.token", expectedCode: app.ExitUsage},
+		"missing checkpoint": {flags: " --checkpoint /absent/checkpoint.json", expectedCode: app.ExitUsage},
+		"missing input file": {lacksFiles: true, expectedCode: app.ExitUsage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReportingFixture(t)
+			hold := f.network.NewOpenPayment(types.ItemHold, "hold", 1_00, 1000)
+			f.network.FinalizeItems(apitest.NewTransfer("rent", 1_00), hold, types.NewAccept("member-1", "member-0", "hold", 1))
+			f.network.FinalizeItems(types.NewReturn(apitest.NewTransfer("rent", 1_00), 1))
+			payerFlag, payeeFlag := " --key "+cmp.Or(failure.key, f.writeKey(f.network.MemberKeys[0])), " --key "+cmp.Or(failure.key, f.writeKey(f.network.MemberKeys[1]))
+			paths := []string{f.writeFile([]byte("id,to,amount\nrent,member-1/0,1.00\n")), f.writeFile([]byte("hold\n")), f.writeSigned(apitest.NewTransfer("rent", 1_00))}
+			var commandLines []string
+			if failure.lacksFiles {
+				for _, path := range paths {
+					testnet.Must(0, os.Remove(path))
+				}
+			} else {
+				commandLines = []string{"transfer --id rent --to member-1 --amount 1" + payerFlag, "return member-0 rent" + payeeFlag,
+					"accept member-0 hold" + payeeFlag, "reject member-0 hold --reason AC04" + payeeFlag, "cancel hold" + payerFlag}
+			}
+			commandLines = append(commandLines, "pay "+paths[0]+payerFlag, "accept member-0 --ids-file "+paths[1]+payeeFlag)
+			if failure.key == "" {
+				commandLines = append(commandLines, "submit "+paths[2])
+			}
+			if failure.breakNode != nil {
+				failure.breakNode(f)
+				commandLines = append(commandLines, "receipt member-0 rent")
+			}
+			for _, commandLine := range commandLines {
+				f.runCommand(failure.expectedCode, commandLine+failure.flags)
+			}
+		})
+	}
 }

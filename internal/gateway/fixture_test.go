@@ -91,35 +91,41 @@ func (n *testNetwork) newClient(url string) *client.Client {
 }
 
 func (n *testNetwork) startGateway(memberIndex int, edits ...func(*Config)) *testHub {
-	h := &testHub{T: n.t, httpClient: &http.Client{Transport: new(http.Transport)}, log: new(lockedBuffer)}
-	config := Config{
-		Client: n.newClient(n.Nodes[0].API), Genesis: n.Genesis, Currency: "EUR", Token: testToken,
+	h := serveHub(n.t, Config{
+		Client: n.newClient(n.Nodes[0].API), Genesis: n.Genesis,
 		// Account 0 gets a validator's rewards.
 		Source: types.Account{Member: n.Members[memberIndex].Name, Number: 1},
 		Key:    n.keys[memberIndex], DecryptionKeys: []*details.Key{details.ConvertSigningKey(n.keys[memberIndex])},
-		Logger: slog.New(slog.NewTextHandler(h.log, &slog.HandlerOptions{Level: slog.LevelDebug})), InstantTimeout: time.Minute,
-	}
+	}, edits...)
+	nodetest.WaitUntil(n.t, func(context.Context) error { return h.gateway.checkReadiness() })
+	return h
+}
+
+// serveHub completes config, and serves a gateway with it until the test ends.
+func serveHub(t *testing.T, config Config, edits ...func(*Config)) *testHub {
+	h := &testHub{T: t, httpClient: &http.Client{Transport: new(http.Transport)}, log: new(lockedBuffer)}
+	config.Currency, config.Token, config.InstantTimeout = "EUR", testToken, time.Minute
+	config.Logger = slog.New(slog.NewTextHandler(h.log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	for _, edit := range edits {
 		edit(&config)
 	}
-	h.gateway = testnet.Must(New(n.t.Context(), config))
+	h.gateway = testnet.Must(New(t.Context(), config))
 	listener := testnet.Must(net.Listen("tcp", "127.0.0.1:0"))
 	h.url = "http://" + listener.Addr().String()
-	ctx, cancel := context.WithCancel(n.t.Context())
+	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error, 1)
 	go func() { served <- h.gateway.Serve(ctx, listener) }()
 	h.stopGateway = sync.OnceFunc(func() {
 		cancel()
 		if err := <-served; err != nil {
-			n.t.Errorf("Serve: %v", err)
+			t.Errorf("Serve: %v", err)
 		}
 		config.Client.Close()
 	})
-	n.t.Cleanup(func() {
+	t.Cleanup(func() {
 		h.httpClient.CloseIdleConnections()
 		h.stopGateway()
 	})
-	nodetest.WaitUntil(n.t, func(context.Context) error { return h.gateway.checkReadiness() })
 	return h
 }
 
