@@ -91,10 +91,13 @@ func (r *paymentRun) planOpenPayments(ctx context.Context, flags *payFlags) (err
 
 // settleRemaining sends the remaining rows, and with waits then waits for all open ones.
 func (r *paymentRun) settleRemaining(ctx context.Context, waits bool) error {
-	if err := r.sendRemaining(ctx); err != nil || !waits {
+	if err := r.sendRemaining(ctx); err != nil {
 		return err
 	}
 	receipts, recordFinal := r.ListOpenReceipts()
+	if !waits {
+		return app.WithExitCode(app.ExitUnknownOutcome, r.connection.ConfirmOpenReceipts(ctx, receipts, r.connection.StartedAt, recordFinal))
+	}
 	return submit.ReadLaterOutcomes(ctx, r.app, r.connection, receipts, true, recordFinal)
 }
 
