@@ -23,15 +23,17 @@ func TestPaymentIsReturnedAtMostOnce(t *testing.T) {
 	c.runMarrow(0, "transfer --from member1/3 --to member1/4 --amount 100000001"+payeeKey)
 	c.requireFields(c.runJSON(1, returnCommand), jsonObject{"reason": "insufficient_funds"})
 	c.runMarrow(0, "transfer --from member1/4 --to member1/3 --amount 100"+payeeKey)
+	c.requireFields(c.runJSON(1, returnCommand), jsonObject{"reason": "insufficient_funds", "repeated": true})
+	const secondAttempt = returnCommand + "--id second"
 	var clients errgroup.Group
 	for range 4 {
-		clients.Go(c.newCommand(marrowPath, strings.Fields(returnCommand)...).Run)
+		clients.Go(c.newCommand(marrowPath, strings.Fields(secondAttempt)...).Run)
 	}
 	c.requireNoError(clients.Wait())
-	c.requireFields(c.runJSON(0, returnCommand), jsonObject{"status": "settled", "repeated": true})
+	c.requireFields(c.runJSON(0, secondAttempt), jsonObject{"status": "settled", "repeated": true})
 	statement := c.runJSON(0, "statement member0/2")
 	c.requireFields(statement, jsonObject{"closing_balance": "100000000.00"})
-	c.requireFields(statement["entries"].([]any)[1], jsonObject{"from": "member1/3", "amount": "7.00", "memo": "Return of member0 invoice-1"})
+	c.requireFields(statement["entries"].([]any)[1], jsonObject{"from": "member1/3", "amount": "7.00", "memo": "Return #second of member0 invoice-1"})
 
 	message := c.runMarrow(0, "statement member0/2 --format camt.053").stdout
 	c.requireEqual("the references", c.listElementTexts(message, "EndToEndId|SubFmlyCd"), "[BOOK invoice-1 RRTN invoice-1]")

@@ -121,7 +121,7 @@ func TestOneHolderOfATwoOfThreeKeyCanDoNothingAlone(t *testing.T) {
 	const sign = "tx sign --to member1/1 --amount 7 --member member0 --key "
 	c.writeFile("alone.json", c.runMarrow(0, sign+"eve.key").stdout)
 	c.requireFields(c.runJSON(3, "tx submit alone.json"), jsonObject{"code": "unauthorized_key"})
-	c.requireSubstrings(c.runMarrow(1, "transfer --to member1/1 --amount 7 --key board.key").stderr, "is a threshold key")
+	c.requireSubstrings(c.runMarrow(2, "transfer --to member1/1 --amount 7 --key board.key").stderr, "is a threshold key")
 	c.writeFile("request.json", c.runMarrow(0, sign+"board.key --expires-in 8h").stdout)
 	c.writeFile("once.json", c.runMarrow(0, "tx approve request.json --key eve.key").stdout)
 	c.writeFile("twice.json", c.runMarrow(0, "tx approve once.json --key eve.key").stdout)

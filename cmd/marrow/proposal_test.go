@@ -95,9 +95,9 @@ func TestAnyOwnerKeySignsOfflineForHours(t *testing.T) {
 	c.writeFile("first.json", c.runMarrow(0, signReturn+payeeKey).stdout)
 	c.requireFields(c.runJSON(1, "tx submit first.json"), jsonObject{"reason": "key_limit_exceeded"})
 	for range 2 {
-		c.writeFile("second.json", c.runMarrow(0, signReturn+" --proof rejected.json"+payeeKey).stdout)
+		c.writeFile("second.json", c.runMarrow(0, signReturn+" --id second --proof rejected.json"+payeeKey).stdout)
 		c.runMarrow(0, "tx submit second.json")
 	}
-	c.requireFields(c.runJSON(0, "return member0 fee"+payeeKey), jsonObject{"repeated": true})
+	c.requireFields(c.runJSON(0, "return member0 fee --id second"+payeeKey), jsonObject{"repeated": true})
 	c.requireFields(c.runJSON(0, "balance member1/1"), jsonObject{"balance": "100000000.00"})
 }
