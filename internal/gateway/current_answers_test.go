@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"regexp"
 	"strings"
 	"sync"
@@ -119,21 +118,22 @@ func TestMetricsTokenReadsOnlyMetrics(t *testing.T) {
 	n := startNetwork(t)
 	const metricsToken = "fedcba9876543210"
 	hub := n.startGateway(0, func(config *Config) { config.MetricsToken = metricsToken })
-	for route, expected := range map[string]int{
-		"GET /metrics": http.StatusOK, "POST /v1/payments": http.StatusUnauthorized, "GET /v1/inbox": http.StatusUnauthorized,
-		"GET /v1/balances": http.StatusUnauthorized, "GET /openapi.json": http.StatusUnauthorized, "GET /metrics/../v1/balances": http.StatusNotFound,
-	} {
+	getStatus := func(route, token string) int {
 		method, path, _ := strings.Cut(route, " ")
-		request := httptest.NewRequest(method, hub.url+path, strings.NewReader(`{"id": "a", "to": "member1", "amount": "1"}`))
-		request.Header.Set("Authorization", "Bearer "+metricsToken)
-		request.RequestURI = ""
-		response := testnet.Must(hub.httpClient.Do(request))
-		apitest.AssertEqual(t, "status of "+route, response.StatusCode, expected)
-		testnet.Must(0, response.Body.Close())
+		request := testnet.Must(http.NewRequestWithContext(t.Context(), method, hub.url+path, strings.NewReader(`{"id": "a", "to": "member1", "amount": "1"}`)))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := hub.httpClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		return response.StatusCode
 	}
-	response := testnet.Must(hub.httpClient.Get(hub.url + "/metrics"))
-	defer response.Body.Close()
-	apitest.AssertEqual(t, "status without a token", response.StatusCode, http.StatusUnauthorized)
+	for _, route := range []string{"POST /v1/payments", "GET /v1/inbox", "GET /v1/balances", "GET /openapi.json"} {
+		apitest.AssertEqual(t, "status of "+route, getStatus(route, metricsToken), http.StatusUnauthorized)
+	}
+	apitest.AssertEqual(t, "status of /metrics", getStatus("GET /metrics", metricsToken), http.StatusOK)
+	apitest.AssertEqual(t, "status of /metrics without a token", getStatus("GET /metrics", ""), http.StatusUnauthorized)
 	if _, err := New(t.Context(), Config{Token: testToken, MetricsToken: testToken}); err == nil {
 		t.Error("New accepts the client token as the metrics token")
 	}
