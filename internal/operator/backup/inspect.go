@@ -14,8 +14,10 @@ import (
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/operator/rollback"
+	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/history"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -101,6 +103,10 @@ func (m *Manifest) inspectData(ctx context.Context, copied *home.Home) error {
 	}
 	m.Damage, m.Gaps = append(m.Damage, findings.Damage...), findings.Gaps
 	if err := rollback.CheckTrustedHeight(copied, bls.NewScheme(), m.Height); err != nil {
+		m.Gaps = append(m.Gaps, err.Error())
+	}
+	// No node repairs these files, and a power loss can leave such damage, so it does not fail the backup.
+	for _, err := range voteindex.CheckFiles(vfs.Default, filepath.Join(copied.DataDirectory(), replica.SlasherDirectory)) {
 		m.Gaps = append(m.Gaps, err.Error())
 	}
 	hasIndex := slices.ContainsFunc(m.Files, func(file File) bool { return filepath.Dir(file.Path) == historyDirectory })

@@ -31,7 +31,7 @@ type Manifest struct {
 	Height uint64 `json:"height"`
 	// Damage describes the stored data that the node could not have read either.
 	Damage []string `json:"damage"`
-	// Gaps describe the blocks and proofs that the node had yet to fetch.
+	// Gaps describe the blocks and proofs that the node had yet to fetch, and the votes that it has lost.
 	Gaps []string `json:"gaps,omitempty"`
 	// Omissions describe what the node needs besides the backup.
 	Omissions []string `json:"omissions"`

@@ -1,0 +1,42 @@
+package voteindex
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/storage/recordlog"
+)
+
+// CheckFiles returns an error for each log of votes or evidence in directory that has damage before its last
+// intact record. A running node may be appending after that one. It writes nothing.
+func CheckFiles(fs vfs.FS, directory string) (damage []error) {
+	for index, name := range []string{votesName, pendingName} {
+		format := getFormat(name, []uint32{votesVersion, pendingVersion}[index])
+		if err := checkLog(fs, fs.PathJoin(directory, name+fileExtension), format); err != nil {
+			damage = append(damage, fmt.Errorf("%s may lack votes that no block records: %w", name+fileExtension, err))
+		}
+	}
+	return damage
+}
+
+func checkLog(fs vfs.FS, path string, format recordlog.Format) error {
+	log, err := recordlog.OpenReadOnly(fs, path, format)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer log.Close()
+	offset, damagedBytes := uint64(recordlog.FirstOffset), uint64(0)
+	err = log.Scan(offset, func(location recordlog.Location, _ []byte) error {
+		damagedBytes, offset = damagedBytes+location.Offset-offset, location.End()
+		return nil
+	})
+	if err == nil && damagedBytes > 0 {
+		err = fmt.Errorf("%d bytes are damaged", damagedBytes)
+	}
+	return err
+}
