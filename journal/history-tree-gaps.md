@@ -12,4 +12,4 @@ An archive node attests a group only after it has built the path from that group
 
 **Cost.** A start reads 4.5 bytes per block, in steps of 262,144 blocks per slot.
 
-**Test.** `TestTreeIsCompletedAfterPrunedHeadersReturnAndAfterDamage`.
+**Tests.** `TestTreeIsCompletedAfterPrunedHeadersReturnAndAfterDamage`, `TestArchiveNodeAttestsNoBlockThatItCannotProve`.

@@ -5,9 +5,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/base/interval"
+	"marlowe.example/marrow/internal/storage/blockstore"
+	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/internal/storage/prunedheaders"
 	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -130,4 +136,21 @@ func TestNodesOfASharedBucketKeepTheirDisksCopiesUntilOtherStoresAttest(t *testi
 	c.nodes[4].isDown = false
 	c.runUntilIdle()
 	c.requirePrunedHeights(pruned, pruned, pruned, 0, 0, pruned, pruned, pruned)
+}
+
+func TestArchiveNodeAttestsNoBlockThatItCannotProve(t *testing.T) {
+	t.Parallel()
+	c := newArchiveCluster(t)
+	// The prover's store has no header.
+	store := testnet.Must(blockstore.Open(vfs.NewMem(), "blocks", c.Genesis))
+	fetcher := prunedheaders.NewFetcher(store, prover.New(prover.Config{Genesis: c.Genesis, Blocks: store}), c.NextSlot)
+	n, setNetwork := c.nodes[0], c.nodes[0].editOptions
+	n.editOptions = func(options *Options) {
+		setNetwork(options)
+		options.Headers = prunedheaders.NewPruner(fetcher, c.Genesis, c.Ledger.Registry, func(uint64) bool { return true })
+	}
+	n.reopenIndex()
+	c.advanceTo(20)
+	c.requireAttested(0, 1, 0)
+	c.requireAttested(1, 1, 15)
 }
