@@ -15,8 +15,9 @@ const rateSampleCount = 3
 const sharedBlockDivisor = 8
 
 type rateSample struct {
-	resolvedBytes int
-	interval      time.Duration
+	// resolvedBytes of a block's blockBytes were pending at this node.
+	resolvedBytes, blockBytes int
+	interval                  time.Duration
 }
 
 func (s rateSample) computeBytesPerSlot(slot time.Duration) int {
@@ -43,6 +44,7 @@ type blockLoad struct {
 type networkLoad interface {
 	GetVerificationDelay() time.Duration
 	GetUnorderedBytes() int
+	GetReachedBudgetBytes() int
 }
 
 // Quota is the load controller. It limits the bytes that are pending at this node:
@@ -83,6 +85,8 @@ type Quota struct {
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
 	deliveredBytes int
+	// blockShare is the part of the sampled blocks that came from this node.
+	blockShare     float64
 	finalizedAt    time.Duration
 	saturatedUntil time.Duration
 	// wasFull says that the pool has been full since finalizedAt, and wasCongested that isBehind held then.
@@ -169,6 +173,9 @@ func (q *Quota) getCongestedLimit() int {
 	} else if q.network.GetUnorderedBytes() < q.sharedBytes*sharedBlockDivisor {
 		limitBytes = max(limitBytes, q.sharedBytes)
 	}
+	if budgetBytes := q.network.GetReachedBudgetBytes(); budgetBytes > 0 {
+		limitBytes = max(int(q.blockShare*float64(budgetBytes))*3/2, q.floorBytes)
+	}
 	return min(limitBytes, q.maxBytes)
 }
 
@@ -177,7 +184,8 @@ func (q *Quota) isForwardingBehind() bool {
 }
 
 func (q *Quota) isBehind() bool {
-	return q.getTipAge() > q.tuning.MaxTipAge || q.network.GetVerificationDelay() > q.tuning.MaxBusyDuration || q.isForwardingBehind()
+	return q.getTipAge() > q.tuning.MaxTipAge || q.network.GetVerificationDelay() > q.tuning.MaxBusyDuration ||
+		q.network.GetReachedBudgetBytes() > 0 || q.isForwardingBehind()
 }
 
 // setBlocked records whether transactions wait for the forwarding window.
@@ -244,7 +252,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	if endsStall {
 		q.saturatedUntil, q.wasCongested = 0, false
 	}
-	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, interval: q.getTipAge()})
+	q.addSample(rateSample{resolvedBytes: q.resolvedBytes, blockBytes: q.ctx.LastBlockBytes, interval: q.getTipAge()})
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
 	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
 	q.sharedBytes, q.deferredBytes = load.peakBlockBytes/sharedBlockDivisor, load.deferredBytes
@@ -331,6 +339,8 @@ func (q *Quota) addSample(newest rateSample) {
 	var sum rateSample
 	for _, sample := range q.samples {
 		sum.resolvedBytes, sum.interval = sum.resolvedBytes+sample.resolvedBytes, sum.interval+sample.interval
+		sum.blockBytes += sample.blockBytes
 	}
+	q.blockShare = min(float64(sum.resolvedBytes)/float64(max(sum.blockBytes, 1)), 1)
 	q.deliveredBytes = sum.computeBytesPerSlot(q.ctx.Slot)
 }

@@ -80,8 +80,8 @@ func (p *Pool) reviewBundles(registry *ledger.Registry) {
 			}
 			return true
 		}
-		// Only a block whose leader had time to order the batch counts.
-		if p.ctx.Elapsed()-sent.changedAt > sinceSeal+2*p.tuning.CollectionDelay {
+		// Only a block whose leader had time and budget to order the batch counts.
+		if p.ctx.Elapsed()-sent.changedAt > sinceSeal+2*p.tuning.CollectionDelay && (!p.batches.WasBudgetReached() || p.batches.Find(sent.key) == nil) {
 			sent.missedBlockCount++
 		}
 		isLost := p.isLost(sent)

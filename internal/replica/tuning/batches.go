@@ -59,6 +59,8 @@ type Batches struct {
 	HeartbeatInterval time.Duration
 	// MaxExecutingBytes paces the order by the leader's own execution.
 	MaxExecutingBytes int
+	// FloorBytesPerSlot can be ordered however far validators lag, or claim to. It is about 12,000 single transfers per second.
+	FloorBytesPerSlot int
 	// MinAllowanceBytes of each disseminator can be ordered before a quorum has reported them.
 	MinAllowanceBytes int
 	// FirstReportTimeout is how long a leader that took over late delays its seal for the
@@ -113,6 +115,7 @@ func newBatches(slot time.Duration) Batches {
 		MinOrderBytes:      2 << 20,
 		HeartbeatInterval:  slot / 8,
 		MaxExecutingBytes:  8 << 20,
+		FloorBytesPerSlot:  int(max(slot, time.Second).Seconds() * 2_200_000),
 		MinAllowanceBytes:  96 << 10,
 		FirstReportTimeout: slot / 4,
 		SealProbeMargin:    slot / 4,

@@ -16,6 +16,8 @@ type Peers struct {
 	ProbeRepeatInterval time.Duration
 	// MaxOpenProbes is how many of the latest probes a peer may still answer.
 	MaxOpenProbes int
+	// ToleratedLagRatio of the stake can lag without reducing the blocks.
+	ToleratedLagRatio float64
 	// SlowMargin is the delay that an answer may have beyond what distance and queueing explain.
 	SlowMargin time.Duration
 
@@ -92,6 +94,7 @@ func newPeers(slot time.Duration) Peers {
 		ProbeTimeoutRoundTrips: 6,
 		ProbeRepeatInterval:    slot / 2,
 		MaxOpenProbes:          16,
+		ToleratedLagRatio:      1.0 / 32,
 		SlowMargin:             slot / 20,
 
 		SampleLifetime:    8 * slot,

@@ -17,6 +17,11 @@ type history struct {
 	abandonedCount int
 	// hasOpenOrder says that the open block has a batch, which this node may lack.
 	hasOpenOrder bool
+	// fastGrowthHeight is the lowest tip whose child may grow by fastGrowth.
+	fastGrowthHeight uint64
+	wasBudgetReached bool
+	// orderedBytes is the size of the open block's transactions.
+	orderedBytes int
 }
 
 func (h *history) recordBlock(height uint64, sizeBytes int) {

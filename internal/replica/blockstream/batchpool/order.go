@@ -54,7 +54,7 @@ func (p *Pool) OpenBlock(ancestors []*ledger.Result) {
 func (p *Pool) clearOrder() {
 	clear(p.orderedCounts)
 	clear(p.smallCounts)
-	p.history.hasOpenOrder = false
+	p.history.hasOpenOrder, p.history.orderedBytes = false, 0
 }
 
 // RecordMissingBatch records that the open block has a batch that is not held.
@@ -64,6 +64,7 @@ func (p *Pool) RecordMissingBatch() { p.history.hasOpenOrder = true }
 func (p *Pool) MarkOrdered(batches []*PooledBatch) {
 	for _, batch := range batches {
 		p.history.hasOpenOrder = true
+		p.history.orderedBytes += len(batch.Bytes)
 		if p.orderedCounts[batch.Sender]++; batch.state == stateUnordered {
 			p.setState(batch, stateOrdered)
 		}
@@ -74,6 +75,7 @@ func (p *Pool) MarkOrdered(batches []*PooledBatch) {
 			p.verification.urgent = append(p.verification.urgent, batch)
 		}
 	}
+	p.updateStandingQueue()
 	p.notifier.RunSoon()
 }
 
@@ -131,12 +133,25 @@ func (p *Pool) listCandidates() (candidates []*PooledBatch) {
 		_, batch := queue.Pop()
 		candidates = append(candidates, batch)
 	}
+	if p.history.orderedBytes+p.GetUnorderedBytes() > p.tuning.FloorBytesPerSlot {
+		sortBySenderBytes(candidates)
+	}
 	if p.AreBlocksFull() {
 		slices.SortStableFunc(candidates, func(left, right *PooledBatch) int {
 			return CompareSizes(left.Batch, right.Batch)
 		})
 	}
 	return candidates
+}
+
+// sortBySenderBytes gives each sender an equal part of a block that cannot take all batches, whatever their sizes.
+func sortBySenderBytes(batches []*PooledBatch) {
+	senderBytes, endOffsets := map[types.NodeID]int{}, make(map[*PooledBatch]int, len(batches))
+	for _, batch := range batches {
+		senderBytes[batch.Sender] += batch.GetChargedBytes()
+		endOffsets[batch] = senderBytes[batch.Sender]
+	}
+	slices.SortStableFunc(batches, func(left, right *PooledBatch) int { return cmp.Compare(endOffsets[left], endOffsets[right]) })
 }
 
 // CompareSizes puts small contents before the others. A full block skips its last transactions, which their

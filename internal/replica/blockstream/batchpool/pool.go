@@ -79,6 +79,7 @@ type Pool struct {
 	batchesByKey        map[broadcast.Key]*PooledBatch
 	unorderedBytes      map[types.NodeID]int
 	totalUnorderedBytes atomic.Int64
+	queue               standingQueue
 	lastArrivals        map[types.NodeID]time.Duration
 	// orderedCounts has each sender's batches in the open block, which is that of openView.
 	orderedCounts map[types.NodeID]int
@@ -207,6 +208,7 @@ func (p *Pool) addBatch(added broadcast.SignedBatch) *PooledBatch {
 	p.batches, p.batchesByKey[added.Key] = append(p.batches, batch), batch
 	p.lastArrivals[added.Sender] = batch.waitingSince
 	p.setState(batch, stateUnordered)
+	p.updateStandingQueue()
 	p.queueIDLookups(batch)
 	for _, onBatch := range p.batchSubscribers {
 		onBatch(&batch.SignedBatch)
@@ -308,6 +310,8 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
 	p.verification.deferred = slices.DeleteFunc(p.verification.deferred, func(batch *PooledBatch) bool { return !batch.IsPending() })
+	p.history.recordBacklog(p.tip.Height, p.GetUnorderedBytes(), p.tuning.FloorBytesPerSlot)
+	p.updateStandingQueue()
 	p.queueDeferredBatches()
 	p.notifier.RunSoon()
 }

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/blockstream/broadcast"
 	"marlowe.example/marrow/internal/replica/chain"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -20,6 +21,8 @@ const (
 	maxLateVoteOffers = 8
 	// A large block has about maxPartsPerBlock parts, because each concludes one equation per core.
 	maxPartsPerBlock = 32
+	// A block has the floors of the slots since its parent, but of at most maxFloorSlots.
+	maxFloorSlots = 2
 )
 
 // production is the block that this validator builds as the current leader.
@@ -34,8 +37,14 @@ type production struct {
 	// firstReportDeadline is until when the seal waits for the reports on the first part.
 	firstReportDeadline time.Duration
 
-	batchCount     int
-	executingBytes int
+	// floorBytes of the block are free of the budget. lag is the last result of Claims.MeasureLag, which is complete from answersDueAt.
+	floorBytes                   int
+	lag                          peers.Lag
+	answersDueAt, nextLagProbeAt time.Duration
+
+	batchCount                   int
+	orderedBytes, executingBytes int
+	senderBytes                  map[types.NodeID]int
 	// waitingBytes were left unordered by the last part.
 	waitingBytes int
 	// isDue asks for a part, however small. isSealDue makes it the last.
@@ -50,8 +59,11 @@ type production struct {
 // block is held, unless the view has changed.
 func (p *Pipeline) Produce(prologue *chain.Prologue, sealAt time.Duration, onSealed func(*types.Header, broadcast.Seal)) {
 	current := &production{
-		parentView: prologue.Parent.LastLink().View(),
-		isFull:     p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+		parentView:   prologue.Parent.LastLink().View(),
+		isFull:       p.OrdersNothing || p.mayHaveStalledOnIDs(prologue),
+		senderBytes:  map[types.NodeID]int{},
+		floorBytes:   p.tuning.FloorBytesPerSlot * int(min(prologue.Slot-prologue.Parent.Header.Slot, maxFloorSlots)),
+		answersDueAt: p.ctx.Elapsed() + p.tuning.HeartbeatInterval + p.peers.Timing.GetTypicalSlowRoundTrip(),
 	}
 	var err error
 	current.builder, err = p.beginBlock(prologue, func(header *types.Header, err error) {
@@ -182,7 +194,8 @@ func (p *Pipeline) orderIfReady() {
 func (p *Pipeline) logSeal(current *production) {
 	p.ctx.Logger.Debug("sealed block", "view", p.turn.View, "delay", p.ctx.Elapsed()-p.turn.SealAt, "batch_count", current.batchCount,
 		"verified_waiting_bytes", current.waitingBytes, "unverified_bytes", p.batches.CountUnverifiedBytes(),
-		"unreported_batch_count", current.availability.openCount, "executing_bytes", current.executingBytes)
+		"unreported_batch_count", current.availability.openCount, "executing_bytes", current.executingBytes,
+		"ordered_bytes", current.orderedBytes, "lag", current.lag)
 }
 
 // orderBatches publishes a part with the verified batches that the limits admit.
@@ -190,13 +203,15 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	var next Part
 	sizeBytes := 0
 	current.isUnblocked, current.isExecutionBehind = false, false
-	isWaitingForIDs := p.isWaitingForIDs()
+	isWaitingForIDs, budgetBytes := p.isWaitingForIDs(), p.findBudgetBytes(current)
 	ordered := p.batches.OrderVerified(types.MaxBatchesPerBlock-current.batchCount, func(batch *batchpool.PooledBatch) bool {
 		current.isExecutionBehind = current.executingBytes+sizeBytes >= p.tuning.MaxExecutingBytes
-		if current.isFull || isWaitingForIDs || current.isExecutionBehind || !current.availability.TryOrder(batch) {
+		fitsBudget := p.batches.FitsBudget(budgetBytes, current.orderedBytes+sizeBytes, current.senderBytes[batch.Sender]+batch.GetChargedBytes())
+		if current.isFull || isWaitingForIDs || !fitsBudget || current.isExecutionBehind || !current.availability.TryOrder(batch) {
 			return false
 		}
 		next.Batches, sizeBytes = append(next.Batches, batch.Key), sizeBytes+len(batch.Bytes)
+		current.senderBytes[batch.Sender] += batch.GetChargedBytes()
 		return true
 	})
 	current.waitingBytes = p.batches.CountOrderableBytes()
@@ -205,6 +220,7 @@ func (p *Pipeline) orderBatches(current *production, mayRequestReports bool) {
 	}
 	if len(ordered) > 0 {
 		current.batchCount += len(ordered)
+		current.orderedBytes += sizeBytes
 		current.executingBytes += sizeBytes
 		current.builder.AddBatches(batchpool.ListContents(ordered), func(isFull bool) {
 			current.executingBytes -= sizeBytes

@@ -1,0 +1,23 @@
+package pipeline
+
+import (
+	"marlowe.example/marrow/internal/replica/peers"
+)
+
+// findBudgetBytes returns how much the own block may have by now. Until the first probes can have
+// answers, the block gets only what any lag allows.
+func (p *Pipeline) findBudgetBytes(current *production) int {
+	minBytes := max(p.batches.GetBudgetBytes(peers.LagSeveralBlocks), current.floorBytes)
+	if current.orderedBytes+p.batches.CountOrderableBytes() <= minBytes {
+		return minBytes
+	}
+	lag, lagging := p.peers.Claims.MeasureLag(p.finalizedAt)
+	if current.lag = lag; lag != peers.LagNone && !current.isSealDue && p.ctx.Elapsed() >= current.nextLagProbeAt {
+		current.nextLagProbeAt = p.ctx.Elapsed() + p.tuning.HeartbeatInterval
+		p.peers.Probes.Probe(lagging...)
+	}
+	if p.ctx.Elapsed() < current.answersDueAt && !current.isSealDue {
+		return minBytes
+	}
+	return max(p.batches.GetBudgetBytes(lag), minBytes)
+}
