@@ -144,9 +144,10 @@ func TestQueuedOperationsLeaveThePaymentsTheirQuota(t *testing.T) {
 	}
 }
 
-type fakeNetworkLoad struct{ unorderedBytes int }
+type fakeNetworkLoad struct{ unorderedBytes, budgetBytes int }
 
 func (*fakeNetworkLoad) GetVerificationDelay() time.Duration { return time.Hour }
+func (l *fakeNetworkLoad) GetReachedBudgetBytes() int        { return l.budgetBytes }
 func (l *fakeNetworkLoad) GetUnorderedBytes() int            { return l.unorderedBytes }
 
 func TestBusyNodeTakesAMovedMemberWhileTheLeaderKeepsUp(t *testing.T) {

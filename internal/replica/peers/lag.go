@@ -12,8 +12,10 @@ type Lag uint8
 // The lags, by the reduction of the next block that they cause.
 const (
 	LagNone Lag = iota
-	// LagAfterOutage is over maxLoadLagBlocks, which load alone does not cause.
-	LagAfterOutage
+	// LagUnknown validators have answered recently, but not since the tip became final.
+	LagUnknown
+	// LagManyBlocks is over maxLoadLagBlocks, and usually follows an outage.
+	LagManyBlocks
 	// LagOneBlock validators have yet to finalize the tip.
 	LagOneBlock
 	LagSeveralBlocks
@@ -21,7 +23,7 @@ const (
 
 const (
 	maxLoadLagBlocks = 4
-	// A claim from before the tip counts for claimLifetimeSlots, because a busy validator answers probes late.
+	// A claim counts for claimLifetimeSlots, because a busy validator answers probes late.
 	claimLifetimeSlots = 2
 )
 
@@ -48,14 +50,15 @@ func (c *Claims) findLag(source *Record, finalizedAt time.Duration) Lag {
 	if source == nil || source.Role > RoleActive || source.height >= c.table.height {
 		return LagNone
 	}
-	isRecent := source.isBehind && c.ctx.Elapsed()-source.HeardAt < claimLifetimeSlots*c.ctx.Slot
 	switch blockCount := c.table.height - source.height; {
-	case source.HeardAt < finalizedAt && !isRecent:
+	case c.ctx.Elapsed()-source.HeardAt > claimLifetimeSlots*c.ctx.Slot:
 		return LagNone
+	case source.HeardAt < finalizedAt && !source.isBehind:
+		return LagUnknown
 	case blockCount == 1:
 		return LagOneBlock
 	case blockCount <= maxLoadLagBlocks:
 		return LagSeveralBlocks
 	}
-	return LagAfterOutage
+	return LagManyBlocks
 }

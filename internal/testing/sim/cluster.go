@@ -63,6 +63,8 @@ type Config struct {
 	TuningDivisor int64
 	// UnpacedCertificates, unless zero, replaces that tuning value.
 	UnpacedCertificates int
+	// FloorBytesPerSlot, unless zero, replaces that tuning value.
+	FloorBytesPerSlot int
 	// MessageBurst, unless zero, replaces the burst of each peer's message budget.
 	MessageBurst time.Duration
 	// SelectStorage, unless nil, returns the storage settings of the host at hostIndex.

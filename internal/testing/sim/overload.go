@@ -48,6 +48,7 @@ func (c *Cluster) buildTuning() *tuning.Values {
 		reduceTuning(reflect.ValueOf(values).Elem(), c.config.TuningDivisor)
 	}
 	values.Peers.MessageBudget.Burst = cmp.Or(c.config.MessageBurst, values.Peers.MessageBudget.Burst)
+	values.Batches.FloorBytesPerSlot = cmp.Or(c.config.FloorBytesPerSlot, values.Batches.FloorBytesPerSlot)
 	values.Views.UnpacedCertificates = cmp.Or(c.config.UnpacedCertificates, values.Views.UnpacedCertificates)
 	if topology := &values.Topology; c.config.Degree > 0 {
 		topology.Degree, topology.HubCount, topology.SpreadViewCount = c.config.Degree, 1, 1

@@ -77,14 +77,18 @@ func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, floorBytes in
 	// The median ignores one small block of a late leader.
 	usualBytes := float64(max(recent[0], slices.Sorted(slices.Values(recent))[1], floorBytes))
 	var budgetBytes float64
-	switch {
+	switch wasRecentlyReached := height < h.fastGrowthHeight; {
 	case lag == peers.LagSeveralBlocks:
 		budgetBytes = float64(slices.Min(recent)) * 5 / 8
 	case lag == peers.LagOneBlock:
 		budgetBytes = float64(slices.Min(recent[:2])) * 7 / 8
-	case lag == peers.LagAfterOutage:
+	case lag == peers.LagManyBlocks && wasRecentlyReached:
+		budgetBytes = usualBytes * 3 / 4
+	case lag == peers.LagManyBlocks:
 		budgetBytes = usualBytes * 15 / 16
-	case height < h.fastGrowthHeight:
+	case lag == peers.LagUnknown:
+		budgetBytes = usualBytes
+	case wasRecentlyReached:
 		budgetBytes = usualBytes * slowGrowth
 	default:
 		budgetBytes = usualBytes * fastGrowth

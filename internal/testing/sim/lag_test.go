@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+// The sizes of these tests are a 32nd of the real ones.
+const (
+	lagTuningDivisor, lagFloorBytes = 32, 4_400_000 / lagTuningDivisor
+	lagPeakBytes                    = 8 * lagFloorBytes
+)
+
+// lagScript has ten validators. The first four take the load, and the last three may be slow.
+type lagScript struct {
+	*Script
+	clientHosts, fastHosts, slowHosts []*Host
+	// maxLagBlocks is the most that a running host has lacked.
+	maxLagBlocks uint64
+	settledBytes int
+}
+
+func startLagScript(t *testing.T, config Config) *lagScript {
+	config.TuningDivisor, config.FloorBytesPerSlot = lagTuningDivisor, lagFloorBytes
+	if config.Stakes == nil {
+		config.Stakes = EqualStakes(10)
+	}
+	s := &lagScript{Script: startScript(t, config)}
+	s.clientHosts, s.fastHosts, s.slowHosts = s.Hosts[:4], s.Hosts[4:7], s.Hosts[7:]
+	s.Hosts[0].Replica().Chain.Subscribe(func(finalized *ledger.Finalized) { s.settledBytes += finalized.Block.CountBatchBytes() })
+	return s
+}
+
+// offerLoad submits offeredBytes per slot without retries, and returns the bytes per slot that have settled.
+func (s *lagScript) offerLoad(offeredBytes, slotCount int) int {
+	const stepsPerSlot = 16
+	sentBytes := 0
+	s.settledBytes = 0
+	for step := range slotCount * stepsPerSlot {
+		for s.RunFor(Slot / stepsPerSlot); sentBytes < (step+1)*offeredBytes/stepsPerSlot; {
+			h := drawElement(s.random, s.clientHosts...)
+			submitted := parseRequest(s.signMemberTransfers(int(h.Node), 4, true))
+			h.addTransaction(submitted)
+			sentBytes += len(submitted.transaction.Bytes)
+		}
+		for _, h := range s.listHosts((*Host).IsRunning) {
+			s.maxLagBlocks = max(s.maxLagBlocks, s.Height()-h.Height())
+		}
+	}
+	return s.settledBytes / slotCount
+}
+
+// The slow validators carry about twice the floor.
+func TestOutageAfterAPeakDoesNotStopFinality(t *testing.T) {
+	const maxLagBlocks = 4
+	for name, limits := range map[string]Limits{"cores": {CoreCount: 0.006}, "links": {LinkBitsPerSecond: 1.5e6}} {
+		t.Run(name, func(t *testing.T) {
+			s := startLagScript(t, Config{})
+			for _, h := range s.slowHosts {
+				h.Limits = limits
+			}
+			settledBytes := s.offerLoad(lagPeakBytes, 16)
+			if s.maxLagBlocks > maxLagBlocks || settledBytes < lagFloorBytes {
+				t.Errorf("the lag reached %d blocks at %d bytes per slot, expected at most %d blocks and at least %d bytes",
+					s.maxLagBlocks, settledBytes, maxLagBlocks, lagFloorBytes)
+			}
+			for _, h := range s.fastHosts {
+				h.Kill()
+			}
+			var maxGap time.Duration
+			for range 4 {
+				startedAt := s.Elapsed()
+				s.requireFinalityWithin(finalityTarget)
+				maxGap = max(maxGap, s.Elapsed()-startedAt)
+			}
+			t.Logf("%d bytes per slot, a lag of %d blocks, and a gap of %v", settledBytes, s.maxLagBlocks, maxGap)
+		})
+	}
+}
+
+// claimLag makes hosts state a height that is three blocks too low.
+func (s *lagScript) claimLag(hosts ...*Host) {
+	const heightOffset, lagBlocks = 1, 3
+	s.WaitForBlocks(lagBlocks, s.Hosts...)
+	s.onSend = func(m *Message) {
+		if m.Kind == wire.KindPresence && slices.Contains(hosts, m.From) {
+			m.Payload = slices.Clone(m.Payload)
+			binary.BigEndian.PutUint64(m.Payload[heightOffset:], m.From.Height()-lagBlocks)
+		}
+	}
+}
+
+func TestFalseClaimsOfLagLeaveTheFloor(t *testing.T) {
+	s := startLagScript(t, Config{Byzantine: types.NewBitmap(7, 8, 9)})
+	s.claimLag(s.slowHosts...)
+	s.offerLoad(lagPeakBytes, 4)
+	if settledBytes := s.offerLoad(lagPeakBytes, 8); settledBytes < lagFloorBytes || settledBytes > 2*lagFloorBytes {
+		t.Errorf("%d bytes per slot have settled, expected from %d to twice that", settledBytes, lagFloorBytes)
+	}
+}
+
+func TestLagOfTheToleratedStakeOrAnOutageCostsNoRate(t *testing.T) {
+	s := startLagScript(t, Config{Stakes: append(EqualStakes(9), 200), Byzantine: types.NewBitmap(9)})
+	s.claimLag(s.Hosts[9])
+	s.offerLoad(lagPeakBytes/2, 4)
+	s.Isolate(s.Hosts[8])
+	if settledBytes := s.offerLoad(lagPeakBytes/2, 8); settledBytes < lagPeakBytes/2*9/10 {
+		t.Errorf("%d bytes per slot have settled, expected about %d", settledBytes, lagPeakBytes/2)
+	}
+}
