@@ -108,7 +108,7 @@ func TestFloodingDisseminatorIsBoundedAndDisplacesNobody(t *testing.T) {
 	if sizeBytes, limit := leader.CountUnorderedBytes(flooder.Peer.Node), 2*batchpool.WindowBytes+types.MaxBatchBytes; sizeBytes > limit {
 		t.Fatalf("leader holds %d bytes of one disseminator, the limit is %d", sizeBytes, limit)
 	}
-	if second := c.orderBatches()[1]; !bytes.Equal(second.Bytes, transaction.Bytes) {
+	if first := c.orderBatches()[0]; !bytes.Equal(first.Bytes, transaction.Bytes) {
 		t.Fatal("the other disseminator's batch waits behind the flood")
 	}
 }

@@ -86,6 +86,7 @@ type Quota struct {
 	samples        [rateSampleCount]rateSample
 	deliveredBytes int
 	// blockShare is the part of the sampled blocks that came from this node.
+	networkBytes int
 	blockShare     float64
 	finalizedAt    time.Duration
 	saturatedUntil time.Duration
@@ -276,8 +277,8 @@ func (q *Quota) adjustLimit(load blockLoad) {
 			"was_congested", wasCongested, "retried_bytes", q.retries.usedBytes.GetTotal(), "retry_limit_bytes", q.retries.limitBytes)
 	}
 	q.retries.renewLimit(slotSummary{
-		admittedBytes: q.admittedBytes, deliveredBytes: q.estimateCapacity(), lateBytes: load.lateBytes,
-		blockBytes: q.ctx.LastBlockBytes, peakBlockBytes: load.peakBlockBytes,
+		admittedBytes: q.admittedBytes, deliveredBytes: q.deliveredBytes, lateBytes: load.lateBytes,
+		blockBytes: q.ctx.LastBlockBytes, peakBlockBytes: q.networkBytes,
 		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
 	})
 	isOverloaded := q.wasFull || q.overloadBlockCount > 0 || q.delay.overloadBlockCount > 0
@@ -341,6 +342,7 @@ func (q *Quota) addSample(newest rateSample) {
 		sum.resolvedBytes, sum.interval = sum.resolvedBytes+sample.resolvedBytes, sum.interval+sample.interval
 		sum.blockBytes += sample.blockBytes
 	}
+	q.networkBytes = rateSample{resolvedBytes: sum.blockBytes, interval: sum.interval}.computeBytesPerSlot(q.ctx.Slot)
 	q.blockShare = min(float64(sum.resolvedBytes)/float64(max(sum.blockBytes, 1)), 1)
 	q.deliveredBytes = sum.computeBytesPerSlot(q.ctx.Slot)
 }
