@@ -85,8 +85,8 @@ type Quota struct {
 	resolvedBytes  int
 	samples        [rateSampleCount]rateSample
 	deliveredBytes int
-	// blockShare is the part of the sampled blocks that came from this node.
-	networkBytes int
+	// networkBytes is the size of the sampled blocks per slot, and blockShare the part of them that came from this node.
+	networkBytes   int
 	blockShare     float64
 	finalizedAt    time.Duration
 	saturatedUntil time.Duration
@@ -278,7 +278,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	}
 	q.retries.renewLimit(slotSummary{
 		admittedBytes: q.admittedBytes, deliveredBytes: q.deliveredBytes, lateBytes: load.lateBytes,
-		blockBytes: q.ctx.LastBlockBytes, peakBlockBytes: q.networkBytes,
+		blockBytes: q.ctx.LastBlockBytes, networkBytes: q.networkBytes,
 		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
 	})
 	isOverloaded := q.wasFull || q.overloadBlockCount > 0 || q.delay.overloadBlockCount > 0

@@ -13,7 +13,7 @@ const (
 	initialLoadRatio, minRetryRatio = 2.0 / 3, 1.0 / 8
 	// The nth timely block that has used the allowance adds n times growthStep to that target, and a late one cuts it.
 	growthStep, reductionFactor = 1.0 / 256, 3.0 / 4
-	// The target grows only by growthStep while all nodes together fill blocks to nearCapacityRatio of the largest in the overload.
+	// The target grows only by growthStep while all nodes together fill blocks to nearCapacityRatio of those in the overload.
 	nearCapacityRatio = 2.0 / 3
 	// One block lowers the capacity to at least capacityDecay of itself.
 	capacityDecay = 15.0 / 16
@@ -29,7 +29,7 @@ type retryAllowance struct {
 	// capacityBytes is what the node delivered per slot when it was last overloaded, or 0 outside an overload.
 	// targetBytes is for the new requests and the retries of one slot.
 	capacityBytes, targetBytes float64
-	// fullBlockBytes is the size of a block in that overload.
+	// fullBlockBytes is what all nodes together delivered per slot in that overload.
 	fullBlockBytes int
 	// limitBytes bounds usedBytes, which has the retries since the last block.
 	limitBytes int
@@ -42,8 +42,8 @@ type retryAllowance struct {
 type slotSummary struct {
 	// lateBytes should have been in the second block.
 	admittedBytes, deliveredBytes, lateBytes int
-	// blockBytes is the size of the second block, and peakBlockBytes that of the largest recent one.
-	blockBytes, peakBlockBytes       int
+	// blockBytes is the size of the second block, and networkBytes what the recent ones had per slot.
+	blockBytes, networkBytes         int
 	wasFull, wasCongested, endsStall bool
 	// isLate says that the second block was final later than usual.
 	isLate bool
@@ -89,7 +89,7 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 	case slot.wasFull && slot.wasCongested && a.overloadedBlockCount >= minOverloadedBlocks:
 		// The allowance itself can have kept the last blocks small.
 		a.capacityBytes, a.timelyBlockCount = max(float64(slot.deliveredBytes), capacityDecay*a.capacityBytes, 1), 0
-		a.fullBlockBytes = slot.peakBlockBytes
+		a.fullBlockBytes = slot.networkBytes
 		a.targetBytes = initialLoadRatio * a.capacityBytes
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0

@@ -6,7 +6,7 @@ const testCapacityBytes, testRetryBytes, testBlockBytes = 1_200_000, 1000, 2_000
 
 var overloadedSlot = slotSummary{
 	admittedBytes: testCapacityBytes, deliveredBytes: testCapacityBytes, wasFull: true, wasCongested: true,
-	peakBlockBytes: 2 * testBlockBytes,
+	networkBytes: 2 * testBlockBytes,
 }
 
 // offerRetries returns how much of twice the capacity a admits.
@@ -84,7 +84,7 @@ func TestBacklogDrainsOnAnIdleNetworkWhateverTheEstimatedCapacity(t *testing.T) 
 	const backlogBytes, newBytes, maxBlockCount = 6000 * 140, 70 * 140, 3
 	a := new(retryAllowance)
 	for range minOverloadedBlocks {
-		a.renewLimit(slotSummary{deliveredBytes: 8000, peakBlockBytes: 100_000, wasFull: true, wasCongested: true})
+		a.renewLimit(slotSummary{deliveredBytes: 8000, networkBytes: 100_000, wasFull: true, wasCongested: true})
 	}
 	retryBytes, drainedBytes := 0, 0
 	for range maxBlockCount {
@@ -101,7 +101,7 @@ func TestRetriesFillHalfOfTheOverloadsBlockWithinAFewBlocks(t *testing.T) {
 	const nodeCount, fullBlockBytes, blockCount = 10, 12_000_000, 5
 	a := new(retryAllowance)
 	for range minOverloadedBlocks {
-		a.renewLimit(slotSummary{deliveredBytes: 100_000, peakBlockBytes: fullBlockBytes, wasFull: true, wasCongested: true})
+		a.renewLimit(slotSummary{deliveredBytes: 100_000, networkBytes: fullBlockBytes, wasFull: true, wasCongested: true})
 	}
 	retryBytes := 0
 	for range blockCount {
