@@ -219,3 +219,16 @@ func TestLateBlocksOfAnOverloadKeepTheLimitLow(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitFollowsAReducedBudgetBeforeTheNextBlock(t *testing.T) {
+	const ownBytes, budgetBytes = 2_000_000, 1_000_000
+	m, network := newLinkModel(), new(fakeNetworkLoad)
+	m.quota.network, m.quota.ctx.LastBlockBytes = network, 2*ownBytes
+	for range 5 {
+		m.runSlot(ownBytes, ownBytes)
+	}
+	network.budgetBytes = budgetBytes
+	if limitBytes, expectedBytes := m.quota.getLimitBytes(), budgetBytes/2*3/2; limitBytes != expectedBytes {
+		t.Errorf("the limit is %d bytes, expected %d", limitBytes, expectedBytes)
+	}
+}
