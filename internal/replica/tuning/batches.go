@@ -59,7 +59,7 @@ type Batches struct {
 	HeartbeatInterval time.Duration
 	// MaxExecutingBytes paces the order by the leader's own execution.
 	MaxExecutingBytes int
-	// FloorBytesPerSlot can be ordered however far validators lag, or claim to. It is about 5,000 single transfers per second.
+	// FloorBytesPerSlot can be ordered however far validators lag, or claim to. It is about 12,000 single transfers per second.
 	FloorBytesPerSlot int
 	// MinAllowanceBytes of each disseminator can be ordered before a quorum has reported them.
 	MinAllowanceBytes int
@@ -115,7 +115,7 @@ func newBatches(slot time.Duration) Batches {
 		MinOrderBytes:      2 << 20,
 		HeartbeatInterval:  slot / 8,
 		MaxExecutingBytes:  8 << 20,
-		FloorBytesPerSlot:  int(max(slot, time.Second).Seconds() * 916_000),
+		FloorBytesPerSlot:  int(max(slot, time.Second).Seconds() * 2_200_000),
 		MinAllowanceBytes:  96 << 10,
 		FirstReportTimeout: slot / 4,
 		SealProbeMargin:    slot / 4,

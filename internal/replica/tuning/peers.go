@@ -94,7 +94,7 @@ func newPeers(slot time.Duration) Peers {
 		ProbeTimeoutRoundTrips: 6,
 		ProbeRepeatInterval:    slot / 2,
 		MaxOpenProbes:          16,
-		ToleratedLagRatio:      0,
+		ToleratedLagRatio:      1.0 / 32,
 		SlowMargin:             slot / 20,
 
 		SampleLifetime:    8 * slot,
