@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -15,6 +16,7 @@ import (
 const (
 	lagTuningDivisor, lagFloorBytes = 32, 4_400_000 / lagTuningDivisor
 	lagPeakBytes                    = 8 * lagFloorBytes
+	lagLimitBlocks                  = 4
 )
 
 // lagScript has ten validators. The first four take the load, and the last three may be slow.
@@ -56,19 +58,18 @@ func (s *lagScript) offerLoad(offeredBytes, slotCount int) int {
 	return s.settledBytes / slotCount
 }
 
-// The slow validators carry about twice the floor.
+// The slow validators carry less than half of the peak.
 func TestOutageAfterAPeakDoesNotStopFinality(t *testing.T) {
-	const maxLagBlocks = 4
-	for name, limits := range map[string]Limits{"cores": {CoreCount: 0.006}, "links": {LinkBitsPerSecond: 1.5e6}} {
+	for name, limits := range map[string]Limits{"cores": {CoreCount: 0.004}, "links": {LinkBitsPerSecond: 1.5e6}} {
 		t.Run(name, func(t *testing.T) {
 			s := startLagScript(t, Config{})
 			for _, h := range s.slowHosts {
 				h.Limits = limits
 			}
 			settledBytes := s.offerLoad(lagPeakBytes, 16)
-			if s.maxLagBlocks > maxLagBlocks || settledBytes < lagFloorBytes {
+			if s.maxLagBlocks > lagLimitBlocks || settledBytes < lagFloorBytes {
 				t.Errorf("the lag reached %d blocks at %d bytes per slot, expected at most %d blocks and at least %d bytes",
-					s.maxLagBlocks, settledBytes, maxLagBlocks, lagFloorBytes)
+					s.maxLagBlocks, settledBytes, lagLimitBlocks, lagFloorBytes)
 			}
 			for _, h := range s.fastHosts {
 				h.Kill()
@@ -113,4 +114,15 @@ func TestLagOfTheToleratedStakeOrAnOutageCostsNoRate(t *testing.T) {
 	if settledBytes := s.offerLoad(lagPeakBytes/2, 8); settledBytes < lagPeakBytes/2*9/10 {
 		t.Errorf("%d bytes per slot have settled, expected about %d", settledBytes, lagPeakBytes/2)
 	}
+}
+
+// The slow validator has 2% of the stake, which a quorum needs once a third has failed.
+func TestSmallSlowValidatorStaysNearTheTip(t *testing.T) {
+	knownissue.ExpectFailure(t, "A peak can leave the smallest or slowest validators behind.", "the lag reached", func(t *testing.T) {
+		s := startLagScript(t, Config{Stakes: append(EqualStakes(9), 200)})
+		s.Hosts[9].Limits.CoreCount = 0.002
+		if s.offerLoad(lagPeakBytes/2, 8); s.maxLagBlocks > lagLimitBlocks {
+			t.Errorf("the lag reached %d blocks, expected at most %d", s.maxLagBlocks, lagLimitBlocks)
+		}
+	})
 }

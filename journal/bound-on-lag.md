@@ -1,0 +1,50 @@
+# A peak left the slower validators behind
+
+## How it showed
+
+Runs with 640 validators found it: after a burst, 10 to 14% of the stake was far behind, a site with 28% failed, and finality stopped for 17 to 31 s.
+The case `peak-then-outage-stops-finality` shows it with 20 validators. Every limit followed the time to finality or a quorum's reports, which the fastest two thirds decide.
+
+## The budget
+
+Each leader limits its block by the heights in the answers to its probes. [overload.md](../docs/overload.md#the-bound-on-lag) has the rule.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| The signal | Heights in presences | Leaders probe all validators anyway, and 6412435f answers too. No message or rule changed. |
+| Who decides | The leader | Only it is connected to all. An ingress node sees a sample, and those that saw no lag would take the others' share. |
+| The controller's state | The sizes of the last blocks | The leader changes with each block, and all know those sizes. |
+| Growth | At most threefold | Lag shows only after a block. Without this, the first block of a burst alone was several slots of a slow validator's work. |
+| The steepest cut | To 0.3 of the largest recent block | Validators, also of 6412435f, replace a leader that orders less than a quarter. |
+
+Order reports were not used, because they list the batches that a validator holds, and not those that it has verified.
+
+## Both sides of the trade-off
+
+The strict bound waits for any validator, and has a floor of 5,000 transfers/s. It is the commit "Try a bound on lag that tolerates no validator". The chosen one tolerates a 32nd of the stake, with a floor of 12,000.
+
+Ten simulated validators got eight times the floor for 24 slots, and then 30 to 33% of the stake failed. Sizes were a 32nd of the real ones, and the rates are scaled back.
+Each cell has thousands of transfers per second, the highest lag in blocks, and the longest gap in seconds.
+
+| Validators | No bound | Strict | Chosen |
+| --- | --- | --- | --- |
+| Equal | 92; 1; 2.0 | 93; 1; 2.0 | 92; 1; 2.0 |
+| 30% carry about 20,000/s | 95; 22; **22.5** | 19; 2; 2.1 | 19; 4; 3.0 |
+| 30% carry about the floor or less | 96; 23; **52.1** | 5; 7; 2.4 | 12; **17**; 2.0 |
+| 2% carry about 20,000/s, and the quorum needs them | 98; 22; **34.5** | 50; 6; 2.0 | 98; 15; **25.9** |
+| 2% lie | 97; 1; 2.0 | **5**; 1; 2.0 | 97; 1; 2.0 |
+| 30% lie | 87; 1; 2.0 | **5**; 1; 2.0 | 13; 1; 2.0 |
+
+Among 640 validators one is nearly always restarting, so the strict bound would hold the network near its floor. The chosen one fails only if over 30% of the stake is lost as well, or for machines below the floor.
+`TestSmallSlowValidatorStaysNearTheTip` is the expected failure for that.
+
+## What failed
+
+- **The limit at the leader alone.** Ingress nodes went on admitting what the last large block had delivered, and three blocks of batches waited. After two blocks, their senders took them for lost and sent them again.
+  Blocks of 4.7 MB then had 8,500 new transfers. Now a block at its budget does not count as a miss, and the limit on pending bytes follows the budget within the slot.
+- **Ignoring validators that had not answered yet.** A narrow link delays the answers too, so blocks tripled twice. Now they hold the size.
+- **Turns by batch.** A faulty disseminator's batches of 1 MiB would take a small budget whole. Turns are now by bytes, and each sender keeps a share of the floor.
+
+## Tests
+
+`TestOutageAfterAPeakDoesNotStopFinality` has slow cores and narrow links. `TestFalseClaimsOfLagLeaveTheFloor` and `TestLagOfTheToleratedStakeOrAnOutageCostsNoRate` cover the other side.
