@@ -71,6 +71,5 @@ In one run, 1,509 payments took 585 repeated requests. Each payment was in the p
 
 ## Limits
 
-- The count of events is checked on the last page only, because a proof covers only recent blocks. A hub that reads several pages can pass a gap before it learns of it.
 - A node that omits events blocks the inbox of the gateways that prefer it. The client does not fail over for a wrong count, which a wrong cursor also causes.
 - A reason's text is not passed on, only its code.

@@ -137,7 +137,7 @@ func (g *Gateway) findPayment(ctx context.Context, a action) (result run.Result,
 		return run.Result{}, err
 	}
 	err := g.config.Client.ReadCurrent(ctx, func() (isFound bool, err error) {
-		result, err = g.lookUpPayment(a.payment)
+		result, err = g.lookUpPayment(ctx, a.payment)
 		// The ledger decides whether a resolution finds the payment still open.
 		sendsResolution := a.kind.finalStatus != "" || (a.cancelsQueued && result.Status == types.StatusQueued)
 		return result.Status.IsFinal() || (result.Status.IsOpen() && sendsResolution), err
@@ -178,11 +178,11 @@ func (g *Gateway) resolvePayment(ctx context.Context, a action, original run.Res
 	if err != nil || sent.Reason == reasonOutcomeUnknown {
 		return sent, err
 	}
-	latest, err := g.lookUpPayment(name)
+	latest, err := g.lookUpPayment(ctx, name)
 	if err == nil && latest.Status.IsOpen() {
 		// Another client has used the first attempt before the payment was in a block, or its deadline has just passed.
-		if _, err = g.config.Client.Resolve(ctx, g.signer, request); err == nil {
-			latest, err = g.lookUpPayment(name)
+		if _, err = g.config.Client.Resolve(ctx, g.signer.bindContext(ctx), request); err == nil {
+			latest, err = g.lookUpPayment(ctx, name)
 		}
 	}
 	if err != nil || !latest.Status.IsFinal() {
@@ -199,7 +199,7 @@ func (g *Gateway) newReturnRequest(a action) returns.Request {
 
 func (g *Gateway) returnPayment(ctx context.Context, a action) (run.Result, error) {
 	request := g.newReturnRequest(a)
-	switch sent, err := returns.Execute(ctx, g.config.Client, g.config.Genesis, g.signer, request); {
+	switch sent, err := returns.Execute(ctx, g.config.Client, g.config.Genesis, g.signer.bindContext(ctx), request); {
 	case sent == nil:
 		return run.Result{}, err
 	case sent.Receipt == nil:
@@ -222,7 +222,7 @@ func (g *Gateway) sendMessage(ctx context.Context, a action, receipt *types.Rece
 	}
 	for number, usedCount := 1, 0; usedCount < maxMessagesPerPayment; number++ {
 		item := newMessage(original, a.reason, number)
-		result, err := g.lookUpPayment(paymentName{g.member, item.ID})
+		result, err := g.lookUpPayment(ctx, paymentName{g.member, item.ID})
 		if err = cmp.Or(err, ctx.Err()); err == nil && result.Status == types.StatusRejected {
 			continue
 		} else if err == nil && result.Receipt == nil {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,8 @@ type batcher[Input, Output any] struct {
 	getDelay func() time.Duration
 	// maxOrderDelay is how long a finished batch waits for older ones to finish.
 	maxOrderDelay time.Duration
+	// waitUntilReady, unless nil, keeps a batch open after its delay. It must end by itself.
+	waitUntilReady func()
 	// listKeys, unless nil, returns the keys of an input. No two inputs of a batch share one.
 	listKeys func(Input) []string
 	// process returns one output per input, also with an error, and must end by itself.
@@ -49,18 +53,26 @@ type batch[Input, Output any] struct {
 	answeredCount atomic.Int64
 }
 
-// submitInput waits for the output of input. It ignores the end of its request, whose limits thus also bound the batches.
-func (b *batcher[Input, Output]) submitInput(input Input) (Output, error) {
-	output, endTurn, err := b.submitWithTurn(input)
+// submitInput waits for the output of input. It fails at the deadline of ctx, but ignores its cancellation,
+// so the limits of the requests also bound the batches.
+func (b *batcher[Input, Output]) submitInput(ctx context.Context, input Input) (Output, error) {
+	output, endTurn, err := b.submitWithTurn(ctx, input)
 	endTurn()
 	return output, err
 }
 
 // submitWithTurn is submitInput that delays the later batches, briefly, until the caller has answered and calls endTurn.
 // Otherwise the frames of their answers would overtake its own.
-func (b *batcher[Input, Output]) submitWithTurn(input Input) (_ Output, endTurn func(), _ error) {
+func (b *batcher[Input, Output]) submitWithTurn(ctx context.Context, input Input) (output Output, endTurn func(), _ error) {
 	current, index := b.addInput(input)
-	<-current.resumed
+	select {
+	case <-current.resumed:
+	case <-ctx.Done():
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return output, func() {}, ctx.Err() // The turn of its batch ends by its timer.
+		}
+		<-current.resumed
+	}
 	return current.outputs[index], func() {
 		if current.answeredCount.Add(1) == int64(len(current.inputs)) {
 			b.endTurn(current)
@@ -97,6 +109,9 @@ func (b *batcher[Input, Output]) addInput(input Input) (_ *batch[Input, Output],
 }
 
 func (b *batcher[Input, Output]) processBatch(closed *batch[Input, Output]) {
+	if b.waitUntilReady != nil {
+		b.waitUntilReady()
+	}
 	b.mutex.Lock()
 	if closed.keys = nil; b.open == closed {
 		b.open = nil

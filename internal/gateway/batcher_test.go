@@ -18,7 +18,7 @@ type timedInput struct {
 // runBatcher submits inputs a millisecond apart, and returns each one's batch size and the millisecond at which it is resumed.
 func runBatcher(t *testing.T, delay time.Duration, inputs ...timedInput) string {
 	results := make([]string, len(inputs))
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		b := &batcher[timedInput, int]{
 			getDelay: func() time.Duration { return delay }, maxOrderDelay: 100 * time.Millisecond,
 			listKeys: func(input timedInput) []string { return []string{input.key} },
@@ -31,7 +31,7 @@ func runBatcher(t *testing.T, delay time.Duration, inputs ...timedInput) string 
 		startTime := time.Now()
 		for index, input := range inputs {
 			group.Go(func() {
-				size, endTurn, _ := b.submitWithTurn(input)
+				size, endTurn, _ := b.submitWithTurn(t.Context(), input)
 				results[index] = fmt.Sprintf("%d@%d", size, time.Since(startTime).Milliseconds())
 				time.Sleep(input.turnDuration)
 				endTurn()

@@ -48,7 +48,7 @@ func (t *detailsTagger) computeTag(signer types.Signer, id string, plaintext []b
 // recheckTagConflict returns the first outcome if only the tag of transfer differs, as under another signing key,
 // and the payment's decrypted details are expected. Otherwise it returns conflict.
 func (g *Gateway) recheckTagConflict(ctx context.Context, transfer types.Transfer, expected iso20022.Details, conflict run.Result) (run.Result, error) {
-	first, err := g.lookUpPayment(paymentName{g.member, transfer.ID})
+	first, err := g.lookUpPayment(ctx, paymentName{g.member, transfer.ID})
 	receipt, untaggedLength := first.Receipt, len(transfer.Memo)-detailsTagLength
 	if err != nil || receipt == nil || receipt.ID != transfer.ID || receipt.From != transfer.From || receipt.To != transfer.To ||
 		receipt.Amount != types.FormatAmount(transfer.Amount, g.config.Genesis.Decimals) ||

@@ -91,14 +91,19 @@ func (n *testNetwork) newClient(url string) *client.Client {
 }
 
 func (n *testNetwork) startGateway(memberIndex int, edits ...func(*Config)) *testHub {
-	h := serveHub(n.t, Config{
+	h := n.launchGateway(memberIndex, edits...)
+	nodetest.WaitUntil(n.t, func(context.Context) error { return h.gateway.checkReadiness() })
+	return h
+}
+
+// launchGateway is startGateway without the wait for readiness.
+func (n *testNetwork) launchGateway(memberIndex int, edits ...func(*Config)) *testHub {
+	return serveHub(n.t, Config{
 		Client: n.newClient(n.Nodes[0].API), Genesis: n.Genesis,
 		// Account 0 gets a validator's rewards.
 		Source: types.Account{Member: n.Members[memberIndex].Name, Number: 1},
 		Key:    n.keys[memberIndex], DecryptionKeys: []*details.Key{details.ConvertSigningKey(n.keys[memberIndex])},
 	}, edits...)
-	nodetest.WaitUntil(n.t, func(context.Context) error { return h.gateway.checkReadiness() })
-	return h
 }
 
 // serveHub completes config, and serves a gateway with it until the test ends.

@@ -97,6 +97,9 @@ type Gateway struct {
 	// quotationSearches lets the transactions of messages share one pass over the events.
 	quotationSearches batcher[quotationSearch, searchMatch]
 	blockReads        singleflight.Group
+	counts            *countProver
+	// getForkClient returns a client that accepts disputed answers.
+	getForkClient func() *client.Client
 	// eventsByCursor caches the delivered payments, which the hub's answers quote.
 	eventsByCursor *lru.Cache[string, *client.Event]
 
@@ -118,7 +121,8 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	}
 	config.Timeout, config.InstantTimeout = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.InstantTimeout, DefaultInstantTimeout)
 	config.TimeZone = cmp.Or(config.TimeZone, time.UTC)
-	g := &Gateway{config: config, signer: &monitoredSigner{Signer: config.Key, logger: config.Logger}}
+	g := &Gateway{config: config, signer: newMonitoredSigner(config.Key, config.Logger)}
+	g.getForkClient, g.counts = sync.OnceValue(config.Client.AcceptDisputes), newCountProver(config.Timeout)
 	g.cursorSuffix = apitypes.FormatCursorSuffix(config.Genesis)
 	if err := g.identifyMember(ctx); err != nil {
 		return nil, err
@@ -136,6 +140,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 	g.lifetime, g.endLifetime = context.WithCancel(context.WithoutCancel(ctx))
 	g.payments = batcher[*payment.File, run.Result]{
 		getDelay: g.getPaymentDelay, maxOrderDelay: config.Genesis.SlotDuration() / orderDelayDivisor, listKeys: listIDs, process: g.settleBatch,
+		waitUntilReady: func() { g.signer.waitForSlot(g.lifetime) },
 	}
 	g.lookups = batcher[paymentName, run.Result]{getDelay: func() time.Duration { return lookupBatchDelay }, process: g.lookUpBatch}
 	g.quotationSearches = batcher[quotationSearch, searchMatch]{getDelay: g.getPollDelay, process: g.searchQuotations}
@@ -164,6 +169,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.endLifetime()
 	g.workers.startWorkers(&background)
 	background.Go(func() { g.followRegistry(g.lifetime) })
+	background.Go(func() { g.signer.probeToken(g.lifetime) })
 	defer context.AfterFunc(ctx, func() {
 		g.isDraining.Store(true)
 		defer time.AfterFunc(drainTimeout, g.endLifetime).Stop()

@@ -17,6 +17,7 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -105,11 +106,11 @@ func (publicListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
 // controlledSigner calls beforeSign, whose error fails the signature.
 type controlledSigner struct {
 	types.Signer
-	beforeSign func() error
+	beforeSign func(message []byte) error
 }
 
 func (s controlledSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	if err := s.beforeSign(); err != nil {
+	if err := s.beforeSign(message); err != nil {
 		return nil, err
 	}
 	return s.Signer.Sign(random, message, options)
@@ -118,10 +119,13 @@ func (s controlledSigner) Sign(random io.Reader, message []byte, options crypto.
 func TestShutdownAnswersTheSentPayments(t *testing.T) {
 	n := startNetwork(t)
 	signing, resumed, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	reportSigning := sync.OnceFunc(func() { close(signing) })
 	hub := n.startGateway(0, func(config *Config) {
-		config.Key = controlledSigner{config.Key, func() error {
-			close(signing)
-			<-resumed
+		config.Key = controlledSigner{config.Key, func(message []byte) error {
+			if !bytes.Equal(message, probeMessage) {
+				reportSigning()
+				<-resumed
+			}
 			return nil
 		}}
 	})
@@ -148,7 +152,7 @@ func TestRepeatNeedsNoKey(t *testing.T) {
 	n := startNetwork(t)
 	var isRemoved atomic.Bool
 	hub := n.startGateway(0, func(config *Config) {
-		config.Key = controlledSigner{config.Key, func() error {
+		config.Key = controlledSigner{config.Key, func([]byte) error {
 			if isRemoved.Load() {
 				return errors.New("the token is removed")
 			}

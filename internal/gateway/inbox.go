@@ -120,9 +120,12 @@ func (g *Gateway) waitForEvent(ctx context.Context, cursor string, end time.Time
 
 // readInboxPage reads one page of the member's events, which also has those that the inbox omits.
 func (g *Gateway) readInboxPage(ctx context.Context, query inboxQuery) (*InboxPage, error) {
-	list, err := g.config.Client.ListEvents(ctx, client.EventQuery{
-		Member: g.member, Cursor: query.cursor, Limit: max(query.limit, minEventsPerRead), ProvesAbsentDetails: true, ProvesCompleteness: true,
-	})
+	limit := max(query.limit, minEventsPerRead)
+	list, err := g.readCompleteEvents(ctx, query.cursor, limit)
+	if client.GetCode(err) == client.CodeDisputed {
+		g = g.newForkReader()
+		list, err = g.readUndisputedEvents(ctx, query.cursor, limit, err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (c *eventConverter) lookUpShared(ctx context.Context, query client.LookupRe
 	if len(query.IDs) > 1 {
 		return c.config.Client.LookupOutcomes(ctx, query)
 	}
-	result, err := c.lookUpPayment(paymentName{query.Member, query.IDs[0]})
+	result, err := c.lookUpPayment(ctx, paymentName{query.Member, query.IDs[0]})
 	if result.Reason == run.ReasonPruned {
 		err = client.NewProblem(client.CodePruned, "%v", result.Cause)
 	}
@@ -140,7 +140,7 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 	}
 	var original *types.Receipt
 	if converted.Original != nil {
-		if original, err = c.findOriginal(converted); original == nil {
+		if original, err = c.findOriginal(ctx, converted); original == nil {
 			return nil, err
 		}
 	}
@@ -163,14 +163,14 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 
 // findOriginal returns the receipt of the payment that event is about. The ledger does not check a message's subject,
 // so the result is nil if a receipt shows that the subject is no payment between the two members.
-func (c *eventConverter) findOriginal(event *InboxEvent) (*types.Receipt, error) {
+func (c *eventConverter) findOriginal(ctx context.Context, event *InboxEvent) (*types.Receipt, error) {
 	name, payee := paymentName{event.Original.Member, event.Original.ID}, event.From.Member
 	if event.Type == EventRecall {
 		payee = event.To.Member
 	}
-	result, err := c.lookUpPayment(name)
+	result, err := c.lookUpPayment(ctx, name)
 	if err == nil && result.Receipt != nil && result.Receipt.SecondaryID != "" {
-		result, err = c.lookUpPayment(paymentName{name.payer, result.Receipt.ID})
+		result, err = c.lookUpPayment(ctx, paymentName{name.payer, result.Receipt.ID})
 	}
 	switch receipt := result.Receipt; {
 	case err != nil:

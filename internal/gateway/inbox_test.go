@@ -65,7 +65,7 @@ func TestInboxResumesOnAnyGateway(t *testing.T) {
 
 func TestInboxFailsIfANodeChangesIt(t *testing.T) {
 	n := startNetwork(t)
-	n.sendItems(0, newTransfers("payment", 0, 1, 3)...)
+	n.sendItems(0, newTransfers("payment", 0, 1, minEventsPerRead+3)...)
 	for name, edit := range map[string]func(*client.EntryList){
 		"omission": func(list *client.EntryList) { list.Entries = slices.Delete(list.Entries, 1, 2) },
 		"amount":   func(list *client.EntryList) { list.Entries[1].Amount = "9.00" },
@@ -76,7 +76,9 @@ func TestInboxFailsIfANodeChangesIt(t *testing.T) {
 				editJSON(response, edit)
 			}
 		}))
-		hub.getPath("/v1/inbox").requireAnswer(http.StatusServiceUnavailable, "invalid response")
+		for _, parameters := range []string{"", "?limit=2", "?format=xml"} {
+			hub.getPath("/v1/inbox"+parameters).requireAnswer(http.StatusServiceUnavailable, "invalid response")
+		}
 	}
 }
 
@@ -173,4 +175,52 @@ func TestNoEventStopsAnInboxInXML(t *testing.T) {
 	if err := event.writeXML(&output); err != nil || findText(output.String(), "EvtParam") != event.Cursor || !bytes.Contains(output.Bytes(), []byte("0.000001")) {
 		t.Errorf("the error is %v and the message is %s, expected an admi.004 with the cursor and the cause", err, &output)
 	}
+}
+
+func TestInboxRefusesTheCursorOfAnotherMember(t *testing.T) {
+	n := startNetwork(t)
+	n.sendItems(0, newTransfers("earlier", 0, 1, 1)...)
+	_, cursor := n.startGateway(1).readEvents("", "", 1)
+	n.sendItems(2, newTransfers("own", 2, 2, 2*minEventsPerRead)...)
+	n.startGateway(2).getPath("/v1/inbox?limit=1&cursor="+cursor).requireAnswer(http.StatusServiceUnavailable, "the proven count")
+}
+
+func TestBacklogIsCountedOnce(t *testing.T) {
+	const eventCount, pageSize = 2*defaultInboxPage + 100, 100
+	n := startNetwork(t)
+	n.sendItems(0, newTransfers("payment", 0, 1, eventCount)...)
+	var readCount atomic.Int64
+	hub := n.startGateway(1, n.useProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/events" {
+			editJSON(response, func(list *client.EntryList) { readCount.Add(int64(len(list.Entries))) })
+		}
+	}))
+	events, _ := hub.readEvents("", fmt.Sprint("&limit=", pageSize), eventCount)
+	ids := map[string]bool{}
+	for _, event := range events {
+		ids[event.ID] = true
+	}
+	if len(ids) != eventCount || readCount.Load() > 3*eventCount {
+		t.Errorf("%d distinct events took the reads of %d, expected %d and at most three reads of each", len(ids), readCount.Load(), eventCount)
+	}
+}
+
+func TestInboxDeliversTheEventsBeforeAFork(t *testing.T) {
+	n := startNetwork(t)
+	before := newTransfers("before", 0, 1, 1)[0]
+	n.sendItems(0, before)
+	n.sendItems(0, types.NewRecall(before, types.ReasonCode{'D', 'U', 'P', 'L'}, 1))
+	disputedHeight := n.startGateway(0).postPayment(`{"id": "after", "to": "member1", "amount": "1"}`).requireStatus(types.StatusSettled).Height
+	hub := n.launchGateway(1, n.useProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/status" {
+			editJSON(response, func(status *client.Status) { status.DisputedHeight = disputedHeight })
+		} else {
+			response.Header.Set(client.DisputedHeader, fmt.Sprint(disputedHeight))
+		}
+	}))
+	page := decodeResponse[InboxPage](hub.getPath("/v1/inbox?format=iso20022"))
+	if actual := summarizeEvents(page.Events); actual != "payment before0 settled, recall before0 settled DUPL" {
+		t.Errorf("the events are %q, expected the payment and the recall before the fork", actual)
+	}
+	hub.getPath("/v1/inbox?cursor="+page.NextCursor).requireAnswer(http.StatusConflict, "disputed")
 }

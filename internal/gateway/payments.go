@@ -48,7 +48,7 @@ func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []
 	if err := decodeJSON(content, &request); err != nil {
 		return err
 	}
-	file, err := g.convertRequest(&request)
+	file, err := g.convertRequest(ctx, &request)
 	if err == nil && file.Transfers[0].Kind != 0 {
 		err = g.requireVersion5(ctx)
 	}
@@ -71,7 +71,7 @@ func (g *Gateway) payJSON(ctx context.Context, w http.ResponseWriter, content []
 	return g.writeStatus(ctx, w, paymentName{g.member, request.ID}, results[0], options)
 }
 
-func (g *Gateway) convertRequest(request *PaymentRequest) (*payment.File, error) {
+func (g *Gateway) convertRequest(ctx context.Context, request *PaymentRequest) (*payment.File, error) {
 	transfer := types.Transfer{ID: request.ID, Memo: request.Memo, From: g.fileOptions.Source}
 	var fromErr, toErr, amountErr error
 	if request.From != "" {
@@ -89,7 +89,7 @@ func (g *Gateway) convertRequest(request *PaymentRequest) (*payment.File, error)
 	if err != nil {
 		return nil, markInvalid(nameField("details", err))
 	}
-	memo, err := g.tagger.computeTag(g.signer, request.ID, plaintext)
+	memo, err := g.tagger.computeTag(g.signer.bindContext(ctx), request.ID, plaintext)
 	if request.Memo != "" {
 		memo = request.Memo + " " + memo
 	}

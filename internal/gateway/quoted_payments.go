@@ -144,7 +144,7 @@ func (f *paymentFinder) checkReferencedPayments(ctx context.Context, payer strin
 	if err != nil || f.found.id != "" || !f.quotation.isSearchable() {
 		return err
 	}
-	match, err := f.quotationSearches.submitInput(quotationSearch{f.quotation, payer})
+	match, err := f.quotationSearches.submitInput(ctx, quotationSearch{f.quotation, payer})
 	if err = cmp.Or(err, match.err); err == nil && match.id != "" {
 		_, err = f.checkPayment(ctx, paymentName{payer, match.id})
 	}
@@ -153,7 +153,7 @@ func (f *paymentFinder) checkReferencedPayments(ctx context.Context, payer strin
 
 // checkPayment checks the payment of name, if a final block has one.
 func (f *paymentFinder) checkPayment(ctx context.Context, name paymentName) (isUsed bool, _ error) {
-	result, err := f.lookUpPayment(name)
+	result, err := f.lookUpPayment(ctx, name)
 	if err == nil && result.Reason == run.ReasonPruned {
 		err = client.NewProblem(client.CodePruned, "%v", result.Cause)
 	}

@@ -35,7 +35,7 @@ func isVoid(receipt *types.Receipt) bool {
 
 // recognizeResentPayments gives the first outcome to each payment of a message that conflicts only in its header or
 // its route. The first gateway may have had another directory.
-func (g *Gateway) recognizeResentPayments(r *run.Run) {
+func (g *Gateway) recognizeResentPayments(ctx context.Context, r *run.Run) {
 	var indexes []int
 	var names []paymentName
 	for index := range r.Results {
@@ -46,7 +46,7 @@ func (g *Gateway) recognizeResentPayments(r *run.Run) {
 	if len(names) == 0 {
 		return
 	}
-	found, err := g.lookUpBatch(names)
+	found, err := g.lookUpNames(ctx, names)
 	isRecognized := map[string]bool{}
 	for position, index := range indexes {
 		switch first := found[position]; {

@@ -2,13 +2,9 @@ package gateway
 
 import (
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/client"
@@ -25,8 +21,6 @@ const (
 	// A gateway is ready while its latest proof is at most maxReadyAgeSlots, or minReadyAge, old.
 	maxReadyAgeSlots, minReadyAge = 6, time.Second
 )
-
-var errKeyUnavailable = client.NewProblem(client.CodeNotReady, "the signing key is unavailable; the gateway's log has the cause")
 
 // registry is what one proof says about the members.
 type registry struct {
@@ -54,10 +48,11 @@ func canSign(member *ledger.Member, key types.PublicKey) bool {
 	return member.OwnerKey == key || slices.Contains(member.PaymentKeys, key)
 }
 
-// identifyMember accepts a proof of any age that has the key, so that a gateway also starts while finality waits.
+// identifyMember accepts a proof of any age that has the key, so that a gateway also starts while finality waits,
+// and after a fork. The ledger keeps another member from registering a removed key.
 func (g *Gateway) identifyMember(ctx context.Context) error {
 	key := g.config.Key.PublicKey()
-	for _, read := range []registryReader{g.config.Client.ReadRegistryOfAnyAge, g.config.Client.ReadRegistry} {
+	for _, read := range []registryReader{g.getForkClient().ReadRegistryOfAnyAge, g.config.Client.ReadRegistry} {
 		members, err := readMembers(ctx, read)
 		if err != nil {
 			return fmt.Errorf("read the members' keys: %w", err)
@@ -109,7 +104,6 @@ func (g *Gateway) followRegistry(ctx context.Context) {
 			g.config.Logger.Warn("no node proves the members' current keys", "error", err)
 		}
 		hasFailed = err != nil
-		g.signer.retryAfterFailure()
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -179,33 +173,8 @@ func (g *Gateway) checkReadiness() error {
 		return client.NewProblem(client.CodeNotReady, "no node has proven a recent block: check the nodes, and this machine's clock")
 	case !canSign(current.members[g.member], g.config.Key.PublicKey()):
 		return client.NewProblem(client.CodeNotReady, "key %v no longer signs for member %q", g.config.Key.PublicKey(), g.member)
-	case g.signer.hasFailed.Load():
+	case !g.signer.isAvailable():
 		return errKeyUnavailable
 	}
 	return nil
-}
-
-// monitoredSigner records whether the last signature has failed, as after the removal of a hardware token.
-type monitoredSigner struct {
-	types.Signer
-	logger    *slog.Logger
-	hasFailed atomic.Bool
-}
-
-// Sign implements crypto.Signer.
-func (s *monitoredSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	signature, err := s.Signer.Sign(random, message, options)
-	if hadFailed := s.hasFailed.Swap(err != nil); err == nil {
-		return signature, nil
-	} else if !hadFailed {
-		s.logger.Error("the signing key is unavailable", "error", err)
-	}
-	return nil, errKeyUnavailable
-}
-
-// retryAfterFailure makes a gateway ready again although it gets no requests.
-func (s *monitoredSigner) retryAfterFailure() {
-	if s.hasFailed.Load() {
-		_, _ = s.Sign(nil, types.EncodeInDomain("gateway-readiness"), crypto.Hash(0)) // Sign records the result.
-	}
 }

@@ -53,10 +53,20 @@ func (g *Gateway) settleBatch(files []*payment.File) ([]run.Result, error) {
 		transfers[index], legacyPayments[file.Transfers[0].ID] = file.Transfers[0], file.GetLegacyPayment(0)
 	}
 	g.metrics.batchSize.Observe(float64(len(files)))
-	r := run.Run{Config: g.runConfig, File: payment.NewSignedFile(transfers, legacyPayments)}
-	err := r.SettleBatch(ctx, g.signer)
+	results, indexes := make([]run.Result, len(files)), make([]int, len(files))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	err := g.signer.sendInParts(transfers, indexes, func(part []int) error {
+		// A part of consecutive indexes is consecutive.
+		start, end := part[0], part[0]+len(part)
+		r := run.Run{Config: g.runConfig, File: payment.NewSignedFile(transfers[start:end], legacyPayments)}
+		err := r.SettleBatch(ctx, g.signer.bindContext(ctx))
+		copy(results[start:end], r.Results)
+		return err
+	})
 	g.collections.recordActivity()
-	return r.Results, err
+	return results, err
 }
 
 // answerTurn is a request's part of its batch's turn to answer.
@@ -85,12 +95,13 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 	current, startedAt, r := g.registry.Load(), time.Now(), run.Run{Config: g.runConfig, File: file}
 	if len(file.Transfers) == 1 && len(file.Refusals) == 0 && (file.Details == nil || g.hasRecentReaders(current, startedAt)) && current.prepareTransfers(file, []int{0}) == nil {
 		r.Results = make([]run.Result, 1)
-		if turn == nil {
-			r.Results[0], err = g.payments.submitInput(file)
+		var endTurn func()
+		if r.Results[0], endTurn, err = g.payments.submitWithTurn(ctx, file); turn == nil {
+			endTurn()
 		} else {
-			r.Results[0], turn.end, err = g.payments.submitWithTurn(file)
+			turn.end = endTurn
 		}
-		g.recognizeResentPayments(&r)
+		g.recognizeResentPayments(ctx, &r)
 	} else if refusal, err = g.checkAndSend(ctx, &r, startedAt); refusal != nil {
 		return nil, refusal
 	}
@@ -112,7 +123,7 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 // checkAndSend looks the payments up first, so a repeat gets its outcome even if it could not be sent now.
 func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time.Time) (refusal, err error) {
 	err = r.CheckPayments(ctx)
-	g.recognizeResentPayments(r)
+	g.recognizeResentPayments(ctx, r)
 	if withholdRefusedPayments(r); err != nil || len(r.RemainingIndexes) == 0 {
 		return nil, err
 	}
@@ -121,8 +132,12 @@ func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time
 	} else if refusal != nil || err != nil {
 		return refusal, err
 	}
-	err = r.SendLatest(ctx, g.signer)
-	g.recognizeResentPayments(r)
+	err = g.signer.sendInParts(r.Transfers, r.RemainingIndexes, func(indexes []int) error {
+		part := *r
+		part.RemainingIndexes = indexes
+		return part.SendLatest(ctx, g.signer.bindContext(ctx))
+	})
+	g.recognizeResentPayments(ctx, r)
 	return nil, err
 }
 
@@ -193,18 +208,22 @@ func (g *Gateway) waitForFinalResults(ctx context.Context, results []run.Result)
 }
 
 // lookUpPayment returns the latest result of name, which must be valid.
-func (g *Gateway) lookUpPayment(name paymentName) (run.Result, error) {
+func (g *Gateway) lookUpPayment(ctx context.Context, name paymentName) (run.Result, error) {
 	if g.registry.Load().members[name.payer] == nil {
 		// A node would refuse the lookups of the whole batch. The member may also be newer than the registry.
-		results, err := g.lookUpBatch([]paymentName{name})
+		results, err := g.lookUpNames(ctx, []paymentName{name})
 		return results[0], err
 	}
-	return g.lookups.submitInput(name)
+	return g.lookups.submitInput(ctx, name)
 }
 
 func (g *Gateway) lookUpBatch(names []paymentName) ([]run.Result, error) {
 	ctx, cancel := g.limitDuration(g.lifetime)
 	defer cancel()
+	return g.lookUpNames(ctx, names)
+}
+
+func (g *Gateway) lookUpNames(ctx context.Context, names []paymentName) ([]run.Result, error) {
 	indexesByPayer, results := map[string][]int{}, slices.Repeat([]run.Result{{Status: types.StatusUnknown}}, len(names))
 	for index, name := range names {
 		indexesByPayer[name.payer] = append(indexesByPayer[name.payer], index)

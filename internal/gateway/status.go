@@ -20,7 +20,7 @@ const maxReferenceCharacters = 35
 func (g *Gateway) lookUpLatest(ctx context.Context, name paymentName, options answerOptions) (run.Result, error) {
 	results := make([]run.Result, 1)
 	err := g.config.Client.ReadCurrent(ctx, func() (isConclusive bool, err error) {
-		results[0], err = g.lookUpPayment(name)
+		results[0], err = g.lookUpPayment(ctx, name)
 		return results[0].Status.IsFinal() || results[0].Reason == run.ReasonPruned, err
 	})
 	if err == nil && options.waitsForFinal {

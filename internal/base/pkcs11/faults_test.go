@@ -139,8 +139,11 @@ func TestDecryptionKeyThatDoesNotMatchItsPublicKeyIsRefused(t *testing.T) {
 func TestRejectedPINIsSentOnlyOnce(t *testing.T) {
 	token, uri := newMockToken(t)
 	pinPath := filepath.Join(t.TempDir(), "pin")
-	testnet.Must(0, os.WriteFile(pinPath, []byte("right"), 0o600))
 	uri += "&pin-source=" + pinPath
+	if _, err := pkcs11.OpenKey(uri, nil); !errors.Is(err, os.ErrNotExist) || errors.Is(err, pkcs11.ErrPIN) {
+		t.Errorf("the error without the PIN's file is %v, expected ErrNotExist without ErrPIN", err)
+	}
+	testnet.Must(0, os.WriteFile(pinPath, []byte("right"), 0o600))
 	key, signer := openSigner(t, uri)
 	token.editState(func(state *MockToken) { state.PIN, state.IsFaulty = "changed", true })
 	for range 2 * mockAttemptCount {

@@ -23,6 +23,9 @@ const (
 // ErrPIN marks a failure that only another PIN or the token's administrator can end.
 var ErrPIN = errors.New("PIN error")
 
+// errPINFile is no ErrPIN, because the file may be mounted later, and no attempt is used.
+var errPINFile = errors.New("the file of pin-source")
+
 // PINPrompt asks a person for the PIN of the token with label.
 type PINPrompt func(label string) (string, error)
 
@@ -49,6 +52,8 @@ func logIn(h *helper, u *uri, token *TokenState, promptPIN PINPrompt) error {
 	defer history.mutex.Unlock()
 	pin, isTyped, err := history.selectPIN(u, token, promptPIN)
 	switch {
+	case errors.Is(err, errPINFile):
+		return err
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrPIN, err)
 	case history.rejectedPINs[pin]:
@@ -105,12 +110,12 @@ func readPINFile(source string) (string, error) {
 	}
 	file, err := os.Open(source)
 	if err != nil {
-		return "", fmt.Errorf("open the file of pin-source: %w", errors.Unwrap(err))
+		return "", fmt.Errorf("open %w: %w", errPINFile, errors.Unwrap(err))
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), 2*maxPINBytes))
 	if err != nil {
-		return "", fmt.Errorf("read the file of pin-source: %w", errors.Unwrap(err))
+		return "", fmt.Errorf("read %w: %w", errPINFile, errors.Unwrap(err))
 	}
 	return strings.TrimRight(string(data), "\r\n"), nil
 }

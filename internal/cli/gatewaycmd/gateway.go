@@ -18,6 +18,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/base/logqueue"
+	"marlowe.example/marrow/internal/base/pkcs11"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/keycmd"
 	"marlowe.example/marrow/internal/cli/submit"
@@ -160,8 +161,11 @@ func (f *gatewayFlags) loadPaymentSettings(config *gateway.Config) (err error) {
 }
 
 func (f *gatewayFlags) loadKeys(config *gateway.Config) (err error) {
-	if config.Key, err = submit.ReadSigningKey(f.keyReference); err != nil {
+	if config.Key, err = submit.ReadSigningKey(resolveKeyReference(f.keyReference)); err != nil {
 		return err
+	}
+	for index, reference := range f.decryptionKeyReferences {
+		f.decryptionKeyReferences[index] = resolveKeyReference(reference)
 	}
 	if config.DecryptionKeys, err = keycmd.ReadDecryptionKeys(f.decryptionKeyReferences); err != nil {
 		return fmt.Errorf("--decryption-key: %w", err)
@@ -170,4 +174,16 @@ func (f *gatewayFlags) loadKeys(config *gateway.Config) (err error) {
 		config.DecryptionKeys = append(config.DecryptionKeys, details.ConvertSigningKey(fileKey))
 	}
 	return nil
+}
+
+// resolveKeyReference returns the PKCS#11 URI in the file at reference, or else reference. So the service's unit and its
+// manifest, which name the files of the keys, also serve a hardware module.
+func resolveKeyReference(reference string) string {
+	// A pipe can be read only once. The reader of the key reports any error.
+	if info, err := os.Stat(reference); err == nil && info.Mode().IsRegular() {
+		if text, _ := home.ParseFile(reference, func(data []byte) (string, error) { return string(bytes.TrimSpace(data)), nil }); pkcs11.IsURI(text) {
+			return text
+		}
+	}
+	return reference
 }
