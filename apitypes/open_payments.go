@@ -17,6 +17,8 @@ type OpenPaymentList struct {
 	Payments []Entry `json:"payments"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitzero"`
+	// MemberOpenCount counts the holds and queued payments from all accounts of the listed member, which the ledger limits.
+	MemberOpenCount int `json:"member_open_count,omitzero"`
 	// IsProven is set by the Go client if Payments has all outgoing holds of the query, and a state root proves their sum.
 	IsProven bool `json:"-"`
 }

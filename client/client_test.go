@@ -314,6 +314,18 @@ func TestPayAgainPaysEachTransferOnce(t *testing.T) {
 	apitest.AssertEqual(t, "finished count", finishedCount, 2500)
 }
 
+func TestPaySendsNothingBesideADeadlineThatIsTooLate(t *testing.T) {
+	network, node := startNetwork(t)
+	network.StartFinalizing()
+	transfers := apitest.NewTransfers("row", 2500)
+	transfers[2499].Kind, transfers[2499].Deadline = types.ItemHold, types.NewDeadline(time.Now().Add(10*types.MaxOpenDuration))
+	outcomes, err := node.Client.Pay(t.Context(), network.MemberKeys[0], transfers, nil)
+	if outcomes != nil || err == nil || !strings.Contains(err.Error(), "transfer 2499: deadline") {
+		t.Errorf("Pay returns %d outcomes and the error %v, expected none and the index 2499", len(outcomes), err)
+	}
+	apitest.AssertEqual(t, "paid amount", network.GetPaidAmount(), 0)
+}
+
 // Streams resume without a gap.
 func TestStreamsResumeAfterConnectionsBreakInsideEvents(t *testing.T) {
 	checkStreamResumption(t, client.Config{Transport: truncateBodies(), SkipsEntryProofs: true})

@@ -78,6 +78,9 @@ func (c *Client) paySequences(
 		}
 		outcomes[index] = Outcome{ID: transfer.ID, Status: types.StatusUnknown}
 	}
+	if err := c.checkDeadlines(ctx, transfers); err != nil {
+		return nil, err
+	}
 	limits, err := c.fetchChunkLimits(ctx, len(transfers))
 	if err != nil {
 		return outcomes, err
@@ -95,18 +98,38 @@ func (c *Client) paySequences(
 	}
 	for _, chunks := range buildSequences(limits) {
 		group.Go(func() error {
-			for _, chunk := range chunks {
+			for position, chunk := range chunks {
+				if position > 0 && c.endsSequence(transfers, outcomes, chunks[position-1], chunk) {
+					break
+				}
 				if err := c.payChunk(ctx, key, transfers, outcomes, chunk); err != nil {
 					return err
 				}
-				if reportProgress(chunk); len(chunks) > 1 && endsSequence(outcomes, chunk) {
-					break
-				}
+				reportProgress(chunk)
 			}
 			return nil
 		})
 	}
 	return outcomes, group.Wait()
+}
+
+// checkDeadlines makes the check of transfers that depends on the expiry of their transactions.
+func (c *Client) checkDeadlines(ctx context.Context, transfers []types.Transfer) error {
+	if !slices.ContainsFunc(transfers, func(transfer types.Transfer) bool { return transfer.Kind.HasDeadline() }) {
+		return nil
+	} else if c.config.Genesis == nil {
+		return ErrNoGenesis
+	}
+	expiry, err := c.selectExpiry(ctx)
+	if err != nil {
+		return err
+	}
+	for index := range transfers {
+		if err := transfers[index].CheckDeadline(expiry); err != nil {
+			return fmt.Errorf("transfer %d: %w", index, err)
+		}
+	}
+	return nil
 }
 
 // payChunk sets the outcomes at indexes. When only some of the IDs have

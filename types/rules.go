@@ -86,6 +86,8 @@ type Rules struct {
 	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
 	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
 	HasItemKinds bool
+	// MaxSecondaryIDs bounds those of one transfer.
+	MaxSecondaryIDs int
 	// HasOpenPayments is set if a transaction can have items of the extended kinds.
 	HasOpenPayments bool
 	// MaxMemberOpenPayments bounds the holds and queued payments that one member has as the payer.
@@ -297,6 +299,7 @@ func buildProtocolRules() []Rules {
 	version5.MaxBlockBytes = MaxBlockBytesLimit
 	version5.HasGrowingWindows = true
 	version5.HasItemKinds = true
+	version5.MaxSecondaryIDs = 2
 	version5.HasOpenPayments = true
 	version5.MaxMemberOpenPayments = 1 << 16
 	version5.MaxExtendedItemsPerBlock = 1 << 17
@@ -324,6 +327,7 @@ func buildProtocolRules() []Rules {
 
 	version6 := version5
 	version6.Version = 6
+	version6.MaxSecondaryIDs = 3
 	version6.ImpliedVersion = 6
 	version6.SuspensionEndsOpenPayments = true
 	version6.CountsSpendingAtSettlement = true

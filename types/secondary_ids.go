@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// MaxSecondaryIDs bounds the secondary IDs of one transfer.
-const MaxSecondaryIDs = 2
+// MaxSecondaryIDs bounds the secondary IDs of one transfer in the format. Rules.MaxSecondaryIDs can be lower.
+const MaxSecondaryIDs = 3
 
 // ErrLegacySecondaryIDs reports secondary IDs in a transaction for a network that cannot enforce them.
 var ErrLegacySecondaryIDs = errors.New("secondary IDs need the transaction format of protocol version 5")
@@ -17,12 +17,31 @@ var ErrLegacySecondaryIDs = errors.New("secondary IDs need the transaction forma
 // Empty elements are omitted. It is an array so that a Transfer is comparable.
 type SecondaryIDs [MaxSecondaryIDs]string
 
+// GetSecondaryIDLimit returns the number of secondary IDs that a client can give a transfer on a network that has at
+// least version v. For a version that has none, it is the limit of the first that has.
+func (v ProtocolVersion) GetSecondaryIDLimit() int {
+	for !v.Rules().HasItemKinds {
+		v++
+	}
+	return v.Rules().MaxSecondaryIDs
+}
+
 // List returns the elements that are not empty.
 func (s SecondaryIDs) List() []string {
 	if s == (SecondaryIDs{}) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(s[:]), func(id string) bool { return id == "" })
+}
+
+// Truncate returns s without the IDs after its first maxCount, and those IDs.
+func (s SecondaryIDs) Truncate(maxCount int) (kept SecondaryIDs, removed []string) {
+	ids := s.List()
+	if len(ids) <= maxCount {
+		return s, nil
+	}
+	copy(kept[:], ids[:maxCount])
+	return kept, ids[maxCount:]
 }
 
 // CountItems returns the number of items that t has in a transaction.
@@ -68,6 +87,22 @@ func (r *RawTransaction) validateSecondaryIDs() error {
 		ids = append(ids, item.ID)
 	}
 	return nil
+}
+
+// ExceedsSecondaryIDLimit reports whether a transfer has more than maxCount secondary IDs.
+func (r *RawTransaction) ExceedsSecondaryIDLimit(maxCount int) bool {
+	if r.SecondaryIDCount <= maxCount || maxCount >= MaxSecondaryIDs {
+		return false
+	}
+	count := 0
+	for _, item := range r.Items() {
+		if item.Kind != ItemSecondaryID {
+			count = 0
+		} else if count++; count > maxCount {
+			return true
+		}
+	}
+	return false
 }
 
 // DecodeTransfers returns the transaction's transfers with their secondary IDs.

@@ -27,18 +27,18 @@ func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
 	transfer := (&types.Transfer{ID: "t", To: types.Account{Member: "b"}, Amount: 1}).AppendItem([]byte{1})
 	x, y, z := []byte("\x04\x01x"), []byte("\x04\x01y"), []byte("\x04\x01z")
 	operation := types.NewActivation(0, 0).AppendItem([]byte{3})
-	largest := slices.Repeat([][]byte{transfer, x, y}, types.MaxTransfersPerTransaction)
+	largest := slices.Repeat([][]byte{transfer, x, y, z}, types.MaxTransfersPerTransaction)
 	if raw, _, err := types.ParseRawTransaction(
 		encodeItems(4, largest...),
 	); err != nil ||
-		raw.CountPrimaryItems() != len(largest)/3 {
+		raw.CountPrimaryItems() != len(largest)/4 {
 		t.Errorf("the largest transaction has %d transfers and the error %v", raw.CountPrimaryItems(), err)
 	}
 	long := &types.Transfer{ID: strings.Repeat("t", 64), To: types.Account{Member: strings.Repeat("b", 32)}, Amount: 1}
 	long.Memo = strings.Repeat("😀", types.MaxMemoCharacters)
 	for expected, encoded := range map[string][]byte{
 		"item 0: a secondary ID must follow": encodeItems(4, x, transfer),
-		"item 3: a secondary ID must follow": encodeItems(4, transfer, x, y, z),
+		"item 4: a secondary ID must follow": encodeItems(4, transfer, x, y, z, []byte("\x04\x01w")),
 		`"x" repeats`:                        encodeItems(4, transfer, x, x),
 		`"t" repeats`:                        encodeItems(5, transfer, []byte("\x04\x01t")),
 		"ID has 0 bytes":                     encodeItems(4, transfer, []byte("\x04\x00")),
@@ -46,7 +46,7 @@ func TestParserChecksTheKindsAndOrderOfItems(t *testing.T) {
 		"kind is 12":                         encodeItems(4, transfer, []byte("\x0c\x01x")),
 		"format is 6":                        encodeItems(6, transfer),
 		"transfer count is 1025":             encodeItems(4, slices.Repeat([][]byte{transfer}, 1025)...),
-		"item count is 3073":                 encodeItems(4, append(largest, transfer)...),
+		"item count is 4097":                 encodeItems(4, append(largest, transfer)...),
 		"transaction length":                 encodeItems(4, slices.Repeat([][]byte{long.AppendItem([]byte{1}), x, y}, 1024)...),
 	} {
 		_, _, err := types.ParseRawTransaction(encoded)

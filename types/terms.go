@@ -134,9 +134,14 @@ func (k ItemKind) validateInEnvelope(terms Terms, expiry time.Time, isAtomic boo
 	if isAtomic {
 		return fmt.Errorf("an all-or-nothing transaction cannot have an item of the kind %v", k)
 	}
-	if terms.Deadline > NewDeadline(expiry.Add(MaxOpenDuration)) {
+	return terms.CheckDeadline(expiry)
+}
+
+// CheckDeadline fails if the deadline is too late for a transaction with expiry.
+func (t Terms) CheckDeadline(expiry time.Time) error {
+	if t.Deadline > NewDeadline(expiry.Add(MaxOpenDuration)) {
 		const format = "deadline %v is more than %v after the transaction's expiry %v"
-		return fmt.Errorf(format, terms.Deadline.Time().Format(time.RFC3339), MaxOpenDuration, expiry.UTC().Format(time.RFC3339))
+		return fmt.Errorf(format, t.Deadline.Time().Format(time.RFC3339), MaxOpenDuration, expiry.UTC().Format(time.RFC3339))
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ func TestAmbiguousPaymentFilesSendNothing(t *testing.T) {
 		"id,to,amount,status\nu-4,member1/4,1,cancelled\n":          "--ignore-column",
 		"id,to,account,amount\nu-5,member1,4,1\n":                   "--ignore-column",
 		"id,to,amount\nu-6,member1/4,0000056789\n":                  "--amount-unit",
-		"id,to,amount\n000123,member1/4,1\n":                        "a prefix",
+		"id,to,amount\n2027.10,member1/4,1\n":                       "a prefix",
 		"id,to,amount\n" + strings.Repeat(",", 20<<20):              "exceeds the limit",
 	} {
 		c.writeFile("rows.csv", text)

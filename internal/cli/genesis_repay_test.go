@@ -155,9 +155,40 @@ func TestRepaySkipsAPaymentWhoseSecondaryIDIsUsed(t *testing.T) {
 	}
 }
 
-func TestRepaySendsAPaymentThatOnlyResemblesAnother(t *testing.T) {
+func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
+	const tag = "#11111111#22222222/33333333"
+	for _, memos := range [][2]string{{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}} {
+		t.Run(fmt.Sprint(memos), func(t *testing.T) {
+			discarded, repeated := apitest.NewTransfer("invoice", 5), apitest.NewTransfer("invoice-again", 5)
+			discarded.Memo, repeated.Memo = memos[0], memos[1]
+			f, runRepay := prepareRepayments(t, discarded, apitest.NewTransfer("other-amount", 100))
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{repeated}, nil))
+			apitest.AssertEqual(t, "refusal", runRepay() != nil, true)
+			f.requirePaidAmount(105)
+			// If they are different payments, the member sends the discarded one under its own ID.
+			testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{discarded}, nil))
+			apitest.AssertEqual(t, "error", runRepay(), nil)
+			f.requirePaidAmount(110)
+		})
+	}
+}
+
+func TestRepaySkipsATransferThatIsHeldUnderANewIDUntilItIsConfirmed(t *testing.T) {
 	f, runRepay := prepareRepayments(t, apitest.NewTransfer("rent-january", 5))
-	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{apitest.NewTransfer("rent-february", 5)}, nil))
+	hold := f.network.NewOpenPayment(types.ItemHold, "rent-february", 5, 10_000)
+	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{hold}, nil))
+	apitest.AssertEqual(t, "exit code", app.GetExitCode(runRepay()), app.ExitFailure)
+	f.requirePaidAmount(0)
+	apitest.AssertEqual(t, "error", runRepayCommand(t, f.node, ". --key owner.key --confirm-new "+f.writeFile([]byte("rent-january"))), nil)
+	f.requirePaidAmount(5)
+}
+
+func TestRepayComparesNeitherTwoRepaymentsNorTwoMessages(t *testing.T) {
+	discarded, other := apitest.NewTransfer("discarded", 7), apitest.NewTransfer("other", 7)
+	discarded.Memo, other.Memo = "#11111111/22222222", "#33333333/44444444"
+	repaid := apitest.NewTransfer("first", 5)
+	f, runRepay := prepareRepayments(t, repaid, apitest.NewTransfer("second", 5), discarded)
+	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{repaid, other}, nil))
 	apitest.AssertEqual(t, "error", runRepay(), nil)
-	f.requirePaidAmount(10)
+	f.requirePaidAmount(24)
 }

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -242,10 +244,58 @@ func TestRowsBeyondTheLimitOfOpenPaymentsKeepTheirIDs(t *testing.T) {
 	// The limit's other payments are now those of another file.
 	path := f.writeFile([]byte(strings.Join(strings.SplitAfterN(strings.ReplaceAll(rows.String(), "row-", "other-"), "\n", 2002)[:2001], "")))
 	f.runCommand(app.ExitSuccess, "transfer --to member-1 --amount 999344.64"+f.payerFlag)
+	f.runCommand(app.ExitSuccess, "reject member-0 row-0 --reason AC04"+f.payeeFlag)
+	f.requireOutput(app.ExitFailure, "pay --dry-run --queue 10m "+path+f.payFlags, "1998 rows would not be sent")
 	output := f.runCommand(app.ExitUnknownOutcome, "pay --json --queue 10m "+path+f.payFlags)
-	for _, expected := range []string{`"rejected_count": 1024`, "976 rows are not sent"} {
+	for _, expected := range []string{`"rejected_count": 0`, `"queued_count": 1`, "1998 rows are not sent"} {
 		apitest.AssertEqual(t, "presence of "+expected+" in "+output, strings.Contains(output, expected), true)
 	}
+	f.requireOutput(app.ExitUnknownOutcome, "pay --hold 10m "+f.writeFile(formatRow("small", ""))+f.payFlags, "1 rows are not sent")
+}
+
+func TestOrderOfAQueuedMessageCountsItsDetails(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	payments := make([]testPayment, 100)
+	for index := range payments {
+		text := strings.Repeat("<Ustrd>"+strings.Repeat("x", 140)+"</Ustrd>", 150)
+		payments[index] = testPayment{endToEndID: fmt.Sprint("inv-", index), trailer: "<RmtInf>" + text + "</RmtInf>"}
+	}
+	for _, flag := range []string{"", " --dry-run"} {
+		f.requireOutput(app.ExitUsage, "pay --queue 5s "+f.writeFile(formatPain001("large", payments...))+f.payFlags+flag, "takes over 6s")
+	}
+}
+
+func TestRowsThatWouldArriveAfterTheirDeadlineKeepTheirIDs(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	rows := make([]string, types.MaxTransfersPerTransaction+1)
+	for index := range rows {
+		rows[index] = fmt.Sprint("row-", index, ",", unfundedAmount)
+	}
+	command := "pay --json " + f.writeFile(formatRows(rows...)) + f.payFlags
+	f.runBeforeRequest(isPaymentSubmission, func(*reportingFixture) { f.network.FinalizeBlockAfter(10*time.Second, nil) })
+	f.requireOutput(app.ExitUnknownOutcome, command+" --queue 10s", "1 rows are not sent")
+	f.requireOutput(app.ExitOpenPayment, command+" --queue 1h", `"queued_count": 1,`)
+}
+
+func TestStaleBalanceDoesNotDecideTheOrderOfAQueue(t *testing.T) {
+	f := newOpenPaymentFixture(t)
+	query, staleBalances := `{"accounts": ["member-0/0"]}`, httptest.NewRecorder()
+	f.node.Server.ServeHTTP(staleBalances, httptest.NewRequest(http.MethodPost, f.node.URL+"/v1/balances", strings.NewReader(query)))
+	apitest.AssertEqual(t, "HTTP status", staleBalances.Code, http.StatusOK)
+	sweep := []types.Transfer{apitest.NewTransfer("sweep", testnet.DefaultBalance)}
+	sweepHeight := testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], sweep, nil))[0].Height
+	rows := make([]string, 2*types.MaxTransfersPerTransaction+1)
+	for index := range rows {
+		rows[index] = fmt.Sprint("row-", index, ",1")
+	}
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if minHeight, _ := strconv.ParseUint(r.Header.Get(client.MinHeightHeader), 10, 64); r.URL.Path == "/v1/balances" && minHeight < sweepHeight {
+			testnet.Must(w.Write(staleBalances.Body.Bytes()))
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	})
+	f.requireOutput(app.ExitUsage, "pay --queue 3s "+f.writeFile(formatRows(rows...))+f.payFlags, "takes over 4s")
 }
 
 func TestAcceptWithAKeyForOtherAccountsLeavesTheHoldOpen(t *testing.T) {

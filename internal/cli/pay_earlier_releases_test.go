@@ -55,17 +55,22 @@ func newVersion4Fixture(
 		f.writeFile(readReleasedFile("directory.csv"))
 }
 
-// activateVersion5 starts version 5 now, and then finalizes a block that is later than the clock.
-func (f *reportingFixture) activateVersion5() {
+// signalVersion starts version now.
+func (f *reportingFixture) signalVersion(version types.ProtocolVersion) {
 	var signals [][]byte
 	for index, key := range f.network.TransportKeys {
 		signals = append(signals, f.network.SignTransaction(key, types.Transaction{
 			Member: testnet.FormatMemberName(index), Expiry: f.network.Now().Add(time.Minute),
-			Operation: types.NewVersionSignal(types.NodeID(index), 5, 0),
+			Operation: types.NewVersionSignal(types.NodeID(index), version, 0),
 		}))
 	}
 	f.network.FinalizeBlock(signals...)
 	f.network.FinalizeBlock()
+}
+
+// activateVersion5 starts version 5 now, and then finalizes a block that is later than the clock.
+func (f *reportingFixture) activateVersion5() {
+	f.signalVersion(5)
 	f.network.FinalizeBlockAfter(max(0, time.Since(f.network.Now()))+time.Hour, nil)
 	f.network.StartFinalizing()
 }

@@ -73,21 +73,21 @@ func TestDistinctPaymentsArePaid(t *testing.T) {
 	f.requirePaidAmount(uint64(len(payments)) * 900_00)
 }
 
-func TestDuplicateOrConflictBlocksNoOtherPayment(t *testing.T) {
-	f, flags := newPayingFixture(t, apitest.NewTransfer("row", 1))
+func TestDuplicateBlocksNoOtherPayment(t *testing.T) {
+	f, flags := newPayingFixture(t)
 	f.requireStatuses(formatPain001("first", testPayment{endToEndID: "a", uetrNumber: 1}), flags, "ACSC")
 	message := formatPain001("second", []testPayment{
-		{endToEndID: "a", uetrNumber: 1}, {endToEndID: "row"}, {endToEndID: "b", uetrNumber: 1},
+		{endToEndID: "a", uetrNumber: 1}, {endToEndID: "b", uetrNumber: 1},
 		{endToEndID: "c", uetrNumber: 2},
 		{endToEndID: "c", uetrNumber: 2}, {endToEndID: "d", uetrNumber: 2}, {endToEndID: "e", amount: "9000000.00"},
 		{endToEndID: "f"},
-		{endToEndID: "f", ageDays: 1},
+		{endToEndID: "f"},
 	}...)
-	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "5 payments would be refused")
+	f.requireOutput(app.ExitFailure, "pay --dry-run "+f.writeFile(message)+flags, "4 payments would be refused")
 	for range 2 {
-		f.requireStatuses(message, flags, strings.ReplaceAll("ACSC * * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
+		f.requireStatuses(message, flags, strings.ReplaceAll("ACSC * ACSC * * RJCT/AM04 ACSC *", "*", duplicate))
 	}
-	f.requirePaidAmount(3*900_00 + 1)
+	f.requirePaidAmount(3 * 900_00)
 }
 
 func TestResentMessageGetsTheFirstOutcome(t *testing.T) {

@@ -34,7 +34,7 @@ const (
 
 // savedIDsByFormat has, for the format of an unstable ID, those in which spreadsheets of several locales save it.
 var savedIDsByFormat = map[string][]string{
-	"000%d": {"%d"}, "CHF0%d": {"CHF %d.00", "CHF0%d"}, "%d.10": {"%d.1", "%d,1"}, "%dE01": {"%d0"},
+	"000%d": {"%d"}, "CHF0%d": {"CHF %d.00", "CHF0%d", "CHF %d"}, "%d.10": {"%d.1", "%d,1"}, "%dE01": {"%d0"},
 	"Müller-%d": {"MÃ¼ller-%d", "M?ller-%d", "Mu\u0308ller-%d"}, "Jan-%d": {"01/01/%d", "1. Jan %d", "janv.-%d"},
 	"(%d)": {"-%d"},
 }

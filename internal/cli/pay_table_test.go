@@ -11,22 +11,10 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-func TestOrdinaryIDsNeedNoFlag(t *testing.T) {
-	f, flags := newPayingFixture(t)
-	ids := []string{"1001", "1002", "rent-2027-01", "2027-01-ann", "2027-0001", "PO-17", "Invoice 12", "A1",
-		formatUETR(1)}
-	for _, id := range ids {
-		for range 2 {
-			f.runCommand(app.ExitSuccess, "pay "+f.writeFile(formatRow(id, "Rent"))+flags)
-		}
-	}
-	f.requirePaidAmount(uint64(len(ids)) * 900_00)
-}
-
 func TestUnstableIDIsLookedUpButNeverSigned(t *testing.T) {
-	f, flags := newPayingFixture(t, apitest.NewTransfer("CHF0100", 900_00))
-	f.requireOutput(app.ExitSuccess, "pay --json "+f.writeFile(formatRow("CHF0100", ""))+flags, `"repeated_count": 1`)
-	for _, id := range []string{"CHF 100.00", "CHF0200", "000123", "Jan-27", "Müller-1", "M?ller-1"} {
+	f, flags := newPayingFixture(t, apitest.NewTransfer("CHF 100.00", 900_00))
+	f.requireOutput(app.ExitSuccess, "pay --json "+f.writeFile(formatRow("CHF 100.00", ""))+flags, `"repeated_count": 1`)
+	for _, id := range []string{"CHF 200.00", "2027.10", "Jan-27", "Müller-1", "M?ller-1"} {
 		rows := append(formatRow(id, ""), "inv-1,member-1,1.00,\n"...)
 		confirmingFlags := flags + " --confirm-new " + f.writeFile([]byte(id))
 		f.requireOutput(app.ExitFailure, "pay "+f.writeFile(rows)+confirmingFlags, "row 2: id \""+id)

@@ -47,6 +47,8 @@ type OpenPaymentPage struct {
 	// Next is nil at the end of the list.
 	Next     *OpenPaymentCursor
 	Registry *Registry
+	// MemberOpenCount counts all open payments that the listed member pays.
+	MemberOpenCount int
 }
 
 // ListOpenPayments returns at most query.Limit payments, and at least one if there is any. Its error wraps ErrUnknownMember.
@@ -58,6 +60,7 @@ func (l *Ledger) ListOpenPayments(query OpenPaymentQuery) (OpenPaymentPage, erro
 	if !exists {
 		return page, fmt.Errorf("%w: %.64q", ErrUnknownMember, query.Accounts.Member)
 	}
+	page.MemberOpenCount = int(l.head.open.getUsage(memberIndex).openCount)
 	tree := byPayer
 	if query.IsIncoming {
 		tree = byPayee

@@ -12,6 +12,9 @@ import (
 // checkFormat refuses transfers in the format of another protocol version.
 func checkFormat(rules *types.Rules, raw *types.RawTransaction) error {
 	switch {
+	case rules.HasItemKinds && raw.ExceedsSecondaryIDLimit(rules.MaxSecondaryIDs):
+		return fmt.Errorf("%w: a transfer has at most %d secondary IDs in protocol version %d: sign the transfers again "+
+			"for that version, with the same IDs", ErrWrongFormat, rules.MaxSecondaryIDs, rules.Version)
 	case raw.IsOperation || raw.HasItemKinds == rules.HasItemKinds:
 		return nil
 	case raw.HasItemKinds:

@@ -120,6 +120,16 @@ func TestApprovalsDoNotUseTheSecondaryIDOfARejectedTransfer(t *testing.T) {
 	f.assertOutcomes(approve(newReferencedTransfer("y", 1)), settled)
 }
 
+func TestThirdSecondaryIDNeedsVersion6(t *testing.T) {
+	pay := newReferencedTransfer
+	f := newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.Version = 5 }})
+	f.assertInvalid(ledger.ErrWrongFormat, f.signReferenced(false, pay("a", 1), pay("b", 1, "x", "y", "z")))
+	f.assertOutcomes(f.signReferenced(false, pay("a", 1, "w", "x"), pay("b", 1, "y", "z")), settled, used, used, settled, used, used)
+	f = newFixture(t, testnet.Config{})
+	f.assertOutcomes(f.signReferenced(false, pay("a", 1, "x", "y", "z"), pay("b", 1, "v", "w", "z")),
+		settled, used, used, used, duplicatePayment, unused, unused, unused)
+}
+
 func TestEachVersionAcceptsOnlyItsFormatAndTheStateRecordsTheChange(t *testing.T) {
 	f := newFixture(t, testnet.Config{Edit: func(g *types.Genesis) { g.Version = 4 }})
 	transaction := f.newPayments(f.NextSlot(), 1)

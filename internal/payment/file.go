@@ -25,6 +25,9 @@ type Options struct {
 	table.Options
 	// IsCurrencyFixed is set if the genesis names Currency.
 	IsCurrencyFixed bool
+	// ComparesContent lets a payment's content show it to be a repeat, even if it has new references. It is for
+	// callers that can confirm a payment as new.
+	ComparesContent bool
 	// Now is the time that a payment's requested date must not exceed.
 	Now time.Time
 	// TimeZone is that of a message's dates and times without an offset. The default is the machine's.
@@ -44,9 +47,12 @@ type File struct {
 	// Nothing else tells a resend of it from its next recurrence.
 	UndatedCreationTimes map[int]time.Time
 	// Details has the plaintext of the details of each transfer of Message.
-	Details [][]byte
+	Details    [][]byte
+	RelatedIDs RelatedIDs
 	// legacyPayments has one element per transfer of Message, or of a signed transaction.
 	legacyPayments []*legacy.Payment
+	// IsSignedMessage is set if the transfers were signed offline for a message, whose UndatedCreationTimes are known.
+	IsSignedMessage bool
 	// isSigned is set by NewSignedFile.
 	isSigned bool
 }

@@ -20,6 +20,8 @@ type messageConverter struct {
 	file *File
 	// firstCurrency is the first currency code in the message.
 	firstCurrency string
+	// isExportDigestUsed has the results of identity.ListExportDigests so far.
+	isExportDigestUsed map[string]bool
 }
 
 // ParseMessage is Read for an ISO 20022 message in memory. It is several times faster for a small one.
@@ -34,7 +36,7 @@ func readMessage[Input any](read func(Input, func(*iso20022.Payment)) (*iso20022
 			"--sheet do not apply")
 	}
 	f, problems := new(File), table.RowErrors{IsMessage: true}
-	converter := &messageConverter{Options: options, file: f}
+	converter := &messageConverter{Options: options, file: f, isExportDigestUsed: map[string]bool{}}
 	message, err := read(input, func(payment *iso20022.Payment) {
 		transfer, err := converter.convertPayment(payment)
 		f.recordIfUndated(payment)
@@ -98,6 +100,9 @@ func (c *messageConverter) convertPayment(payment *iso20022.Payment) (types.Tran
 	from, fromErr := c.Directory.ResolveDebtor(payment, statedSource)
 	i, idErr := identity.DeriveIdentity(payment, amount)
 	transfer := types.Transfer{ID: i.ID, SecondaryIDs: i.SecondaryIDs, From: from, To: to, Amount: amount, Memo: i.Memo}
+	if idErr == nil {
+		c.addExportIDs(payment, &transfer)
+	}
 	decodingErr := table.CheckDecoded(i.ID, payment.Remittance)
 	if cmp.Or(syntaxErr, idErr, amountErr, decodingErr) != nil || amount == 0 {
 		c.file.IsUnpayable = true

@@ -27,7 +27,7 @@ const TERM_ENCODERS = {
   priority: (value = 0) => encodeU8(value),
   reason_code: (text) => Buffer.from(requireMatch(text, /^[A-Z0-9]{1,4}$/, 'a reason code')[0].padEnd(4, '\0')),
 };
-const MAX_SECONDARY_IDS = 2;
+const MAX_SECONDARY_IDS = 3;
 const MAX_TRANSFER_COUNT = 1024;
 const MAX_ID_BYTES = 64;
 const MAX_MEMO_CODE_POINTS = 140;

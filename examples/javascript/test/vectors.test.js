@@ -49,7 +49,7 @@ test('a malformed transfer is not signed', () => {
     [{ id: 'a\nb' }, /control characters/],
     [{ memo: 'é'.repeat(141) }, /140 code points/],
     [{ secondaryIds: ['invoice-1'] }, /repeats another ID/],
-    [{ secondaryIds: ['a', 'b', 'c'] }, /at most 2/],
+    [{ secondaryIds: ['a', 'b', 'c', 'd'] }, /at most 3/],
     [{ memo: '\ud800' }, /not Unicode text/],
   ]) {
     assert.throws(() => signTransfers(network, signer, expiry, [{ ...invoice, ...change }]), expectedError);

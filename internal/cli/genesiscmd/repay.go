@@ -19,10 +19,14 @@ import (
 )
 
 func NewRepayCommand(a *app.App) *cobra.Command {
-	var keyPath string
+	var keyPath, confirmationPath string
 	const summary = "Settle on a successor network the member's transfers that its export has discarded"
 	command := a.NewCommand("repay DIRECTORY --key FILE", summary, func(ctx context.Context, arguments []string) error {
 		key, err := submit.ReadSigningKey(keyPath)
+		if err != nil {
+			return err
+		}
+		confirmedIDs, err := app.ReadConfirmedIDs(confirmationPath)
 		if err != nil {
 			return err
 		}
@@ -39,7 +43,8 @@ func NewRepayCommand(a *app.App) *cobra.Command {
 			}
 			r, err := repay.Open(repay.Config{
 				Client: c, Genesis: c.Config.Genesis, Member: member.Name, Key: key, OnProgress: c.ResetTimeout,
-				NewRun: func(member string, file *payment.File) run.Run { return a.NewRun(c, member, file) },
+				ConfirmedIDs: confirmedIDs,
+				NewRun:       func(member string, file *payment.File) run.Run { return a.NewRun(c, member, file) },
 			}, filepath.Join(arguments[0], successor.RepaymentsFile))
 			if err != nil {
 				return err
@@ -48,6 +53,7 @@ func NewRepayCommand(a *app.App) *cobra.Command {
 		})
 	})
 	submit.AddKeyFlag(command, &keyPath)
+	app.AddConfirmationFlag(command, &confirmationPath)
 	return command
 }
 
@@ -67,6 +73,10 @@ func reportRepayment(a *app.App, member string, r *repay.Repayment, err error) e
 	failures := []submit.ItemResult{}
 	for _, failure := range r.Failures {
 		failures = append(failures, submit.ItemResult{ID: failure.ID, Status: failure.Status, Reason: failure.Reason})
+		if failure.Reason == repay.ReasonPaidUnderOtherID {
+			a.PrintNote("ID %q has the payee and amount of the payment %q; if they differ, list it in --confirm-new",
+				failure.ID, r.OtherIDs[failure.ID])
+		}
 	}
 	result := map[string]any{"settled_count": r.SettledCount, "remaining_count": len(remaining), "failures": failures}
 	return errors.Join(err, a.PrintResult(result, func() {

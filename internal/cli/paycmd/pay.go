@@ -34,8 +34,8 @@ func NewPayCommand(a *app.App) *cobra.Command {
 
 The file is CSV or an .xlsx workbook with the columns id, to and amount, and optionally from,
 memo and currency; or it is a pain.001 or pacs.008 message.
-Nothing is sent unless every row is valid. A payment of a message that repeats another gets
-its own status, and the others are paid.`
+Nothing is sent unless every row is valid, and no ID is used for other content. A payment of
+a message that repeats another gets its own status, and the others are paid.`
 	submit.AddKeyFlag(command, &flags.keyPath)
 	app.AddSourceFlag(command, &flags.sourceAccount)
 	flags.addFlags(command)
@@ -111,9 +111,12 @@ func preparePayments(
 	if err == nil && refusal == nil {
 		// Only a node can fail these checks, and an earlier run may have paid the file.
 		if err = app.WithExitCode(app.ExitUnknownOutcome, r.CheckPayments(ctx)); err == nil {
+			r.WithholdAfterConflict()
 			refusal = r.checkRows(members.Members)
 		}
-		if err == nil && refusal == nil && (!flags.isDryRun || r.hasThresholdPayee(members.Members)) {
+		// The size of the details decides how long a queue's order takes.
+		needsDetails := !flags.isDryRun || flags.terms.kind == types.ItemQueued || r.hasThresholdPayee(members.Members)
+		if err == nil && refusal == nil && needsDetails {
 			err = r.encryptRemaining(ctx)
 		}
 		isRefused := err != nil && ctx.Err() == nil && app.GetExitCode(a.MarkUnknownOutcome(err)) == app.ExitFailure

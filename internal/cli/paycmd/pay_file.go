@@ -3,7 +3,6 @@ package paycmd
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"marlowe.example/marrow/internal/cli/app"
-	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
@@ -44,8 +42,7 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 	})
 	app.AddChoiceFlag(group, &options.DecimalSeparator, "decimal-separator", "`CHARACTER` that resolves amounts such as 1,234", ".", ",")
 	app.AddChoiceFlag(group, &options.AmountUnit, "amount-unit", "`UNIT` of amounts such as 0000056789", table.UnitMajor, table.UnitMinor)
-	flags.StringVar(&f.confirmationPath, "confirm-new", "",
-		"`FILE` with one ID per line: payments that resemble earlier ones, and that you have found to be new")
+	app.AddConfirmationFlag(group, &f.confirmationPath)
 	command.Flags().AddFlagSet(flags)
 	return flags
 }
@@ -53,7 +50,7 @@ func (f *paymentFile) addFlags(command *cobra.Command) *pflag.FlagSet {
 // readPayments returns what payment.Read returns.
 func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*payment.File, error) {
 	options := f.options
-	options.Decimals, options.Now = genesis.Decimals, time.Now()
+	options.Decimals, options.Now, options.ComparesContent = genesis.Decimals, time.Now(), true
 	var currencyErr, sourceErr, totalErr, directoryErr, confirmationErr error
 	options.Currency, currencyErr = app.ResolveCurrency(options.Currency, genesis)
 	options.IsSourceStated, options.IsCurrencyFixed = f.sourceAccount != "", genesis.Currency != ""
@@ -62,26 +59,11 @@ func (f *paymentFile) readPayments(genesis *types.Genesis, member string) (*paym
 		options.ControlTotal, totalErr = app.ParsePositiveAmount("--control-total", f.controlTotal, genesis)
 	}
 	if f.directoryPath != "" {
-		options.Directory, directoryErr = readStream(f.directoryPath, table.ReadDirectory)
+		options.Directory, directoryErr = app.ReadStream(f.directoryPath, table.ReadDirectory)
 	}
-	if f.confirmationPath != "" {
-		f.confirmedIDs, confirmationErr = readStream(f.confirmationPath, payment.ReadIDs)
-	}
+	f.confirmedIDs, confirmationErr = app.ReadConfirmedIDs(f.confirmationPath)
 	if err := cmp.Or(currencyErr, sourceErr, totalErr, directoryErr, confirmationErr); err != nil {
 		return nil, err
 	}
-	return readStream(app.ResolveInput(f.path), func(input io.Reader) (*payment.File, error) { return payment.Read(input, options) })
-}
-
-// readStream passes the file at path to read, and adds path to its error.
-func readStream[T any](path string, read func(io.Reader) (T, error)) (value T, err error) {
-	file, err := home.OpenFile(path)
-	if err != nil {
-		return value, err
-	}
-	defer file.Close()
-	if value, err = read(file); err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return value, err
+	return app.ReadStream(app.ResolveInput(f.path), func(input io.Reader) (*payment.File, error) { return payment.Read(input, options) })
 }

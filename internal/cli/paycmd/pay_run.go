@@ -152,9 +152,12 @@ func (r *paymentRun) reportResults(sendErr error) error {
 	case err != nil:
 		return app.WithExitCode(app.ExitUnknownOutcome,
 			fmt.Errorf("the run is incomplete: %w\nRun the same file again, which pays nothing twice", err))
-	case slices.ContainsFunc(r.Results, func(result run.Result) bool { return result.Reason == run.ReasonOpenLimit }):
+	case r.hasReason(run.ReasonOpenLimit):
 		return app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("%d rows are not sent, because a member can have only %d open payments: "+
 			"run the same file again once some have ended", summary.UnknownCount, types.MaxProtocolVersion().Rules().MaxMemberOpenPayments))
+	case r.hasReason(run.ReasonQueueOrder):
+		return app.WithExitCode(app.ExitUnknownOutcome, fmt.Errorf("%d rows are not sent, because they could not follow the "+
+			"earlier rows of their accounts in time: run the same file again", summary.UnknownCount))
 	case summary.UnknownCount > 0:
 		return app.WithExitCode(app.ExitUnknownOutcome,
 			fmt.Errorf("the outcomes of %d rows are unknown:\n%s", summary.UnknownCount, causes))
@@ -173,6 +176,10 @@ func (r *paymentRun) reportResults(sendErr error) error {
 			unpaidCount, summary.RowCount, describeUnpaid(summary), path)
 	}
 	return nil
+}
+
+func (r *paymentRun) hasReason(reason string) bool {
+	return slices.ContainsFunc(r.Results, func(result run.Result) bool { return result.Reason == reason })
 }
 
 func describeUnpaid(summary run.Summary) string {

@@ -105,7 +105,7 @@ func (r *resolution) runOnline(ctx context.Context) error {
 	if r.idsPath == "" {
 		return r.app.CallWithGenesis(ctx, func(ctx context.Context, c *app.Connection) error { return r.resolvePayment(ctx, c, key) })
 	}
-	ids, err := readStream(app.ResolveInput(r.idsPath), readExactIDs)
+	ids, err := app.ReadStream(app.ResolveInput(r.idsPath), readExactIDs)
 	if err != nil {
 		return r.app.MarkUnknownOutcome(err)
 	}

@@ -34,7 +34,9 @@ func NewSignCommand(a *app.App) *cobra.Command {
 		payments.sourceAccount = transfer.from
 		file, err := payments.readPayments(genesis, member.Name)
 		if err == nil {
-			s.LegacyPayments, err = run.PrepareOffline(file, payments.confirmedIDs)
+			s.Prechecks.LegacyPayments, err = run.PrepareOffline(file, payments.confirmedIDs, offline.GetKnownVersion(genesis))
+			s.Prechecks.RelatedIDs = file.RelatedIDs
+			s.Prechecks.IsMessage, s.Prechecks.UndatedCreationTimes = file.Message != nil, file.UndatedCreationTimes
 		}
 		if err == nil && file.Message != nil {
 			err = encryptOffline(genesis, file, readersPath)
@@ -43,7 +45,7 @@ func NewSignCommand(a *app.App) *cobra.Command {
 			return nil, err
 		}
 		if genesis.ProtocolVersion().Rules().HasItemKinds && genesis.Version5Time.IsZero() {
-			s.LegacyPayments = nil
+			s.Prechecks.LegacyPayments = nil
 		}
 		return &types.Transaction{Transfers: file.Transfers, IsAtomic: isAtomic}, nil
 	}

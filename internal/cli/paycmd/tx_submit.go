@@ -106,7 +106,8 @@ func checkDocument(
 		return nil, err
 	}
 	r := a.NewRun(c, transaction.Member, payment.NewSignedFile(transaction.Transfers, document.LegacyPayments))
-	r.KeepsReceipts = true
+	r.KeepsReceipts, r.RelatedIDs = true, document.RelatedIDs
+	r.IsSignedMessage, r.UndatedCreationTimes = document.IsMessage, document.UndatedCreationTimes
 	if err := submit.ConfirmRefusal(ctx, a, c, func() error {
 		if err := r.CheckPayments(ctx); err != nil || len(r.RemainingIndexes) < len(r.Transfers) {
 			return err

@@ -31,12 +31,14 @@ type OfflineSigning struct {
 	blockTime time.Time
 	// protocolVersion selects the format of transfers.
 	protocolVersion uint8
+	command         *cobra.Command
 }
 
 func (o *OfflineSigning) AddFlags(command *cobra.Command, memberFlag string) {
 	o.memberFlag = memberFlag
 	command.Flags().StringVar(&o.memberName, memberFlag, "",
 		"when signing offline, the signing member's `NAME`, if the key is not in the genesis")
+	o.command = command
 	const lifetimeUsage = "when signing offline, the `DURATION` to submit the transaction in: " +
 		"at most 168h, or for a payment key 5m (default 4m30s, or for a threshold key 24h)"
 	command.Flags().Func("expires-in", lifetimeUsage, func(text string) (err error) {
@@ -49,6 +51,14 @@ func (o *OfflineSigning) AddFlags(command *cobra.Command, memberFlag string) {
 		"when signing offline, the latest block's `TIME` in RFC 3339, if the ledger is ahead of this machine's clock")
 	command.Flags().Uint8Var(&o.protocolVersion, "protocol-version", uint8(types.MaxProtocolVersion()),
 		"when signing offline, the network's protocol `VERSION`, which 'marrow protocol' shows")
+}
+
+// GetKnownVersion returns a protocol version that the network has reached: --protocol-version, or else that of genesis.
+func (o *OfflineSigning) GetKnownVersion(genesis *types.Genesis) types.ProtocolVersion {
+	if o.command.Flags().Changed("protocol-version") {
+		return types.ProtocolVersion(o.protocolVersion)
+	}
+	return genesis.ProtocolVersion()
 }
 
 // GetTime returns the local time, or --block-time if that is later.
@@ -129,7 +139,7 @@ func SignOffline(a *app.App, s *Submission, offline OfflineSigning) error {
 			}
 			a.PrintNote("A signature for over 5 minutes is valid only if --key is the owner key of %s.", member.Name)
 		}
-		return printApprovalRequest(a, genesis, transaction, s.LegacyPayments)
+		return printApprovalRequest(a, genesis, transaction, s.Prechecks)
 	}
 	signed, err := transaction.Sign(genesis.Hash(), key.Signer)
 	if err != nil {
@@ -139,7 +149,7 @@ func SignOffline(a *app.App, s *Submission, offline OfflineSigning) error {
 	if err != nil {
 		return err
 	}
-	document.LegacyPayments = s.LegacyPayments
+	document.Prechecks = s.Prechecks
 	a.PrintNote("Submit it with 'marrow tx submit FILE' before %s. An owner key can sign for longer with --expires-in.",
 		app.FormatTime(document.Expiry))
 	return a.PrintJSON(document)

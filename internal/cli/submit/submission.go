@@ -12,7 +12,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/keycmd"
-	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/types"
 )
@@ -40,8 +39,8 @@ type Submission struct {
 	FindIDOwner func(ctx context.Context, c *app.Connection) (string, error)
 	// SigningKey is set before build is called. It is nil for a threshold key.
 	SigningKey types.Signer
-	// LegacyPayments are set by build, for the document of an offline signature.
-	LegacyPayments payment.LegacyPayments
+	// Prechecks are set by build, for the document of an offline signature.
+	Prechecks Prechecks
 }
 
 func (s *Submission) AddSigningFlags(command *cobra.Command) {

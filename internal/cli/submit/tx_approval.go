@@ -11,12 +11,11 @@ import (
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/view"
 	"marlowe.example/marrow/internal/node/home"
-	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/types"
 )
 
 // printApprovalRequest prints the document that the holders of a threshold key pass on.
-func printApprovalRequest(a *app.App, genesis *types.Genesis, transaction *types.Transaction, legacyPayments payment.LegacyPayments) error {
+func printApprovalRequest(a *app.App, genesis *types.Genesis, transaction *types.Transaction, prechecks Prechecks) error {
 	encoded, err := transaction.Encode()
 	if err != nil {
 		return err
@@ -25,7 +24,7 @@ func printApprovalRequest(a *app.App, genesis *types.Genesis, transaction *types
 	if err != nil {
 		return err
 	}
-	document.LegacyPayments = legacyPayments
+	document.Prechecks = prechecks
 	approvals, nextStep := transaction.Approvals, "Each holder adds one with 'marrow tx approve FILE --key FILE'"
 	if len(approvals.Signatures) >= int(approvals.Threshold) {
 		nextStep = "Submit it with 'marrow tx submit FILE'"
@@ -58,7 +57,7 @@ func NewApproveCommand(a *app.App) *cobra.Command {
 		if err := transaction.Approve(genesis.Hash(), key); err != nil {
 			return err
 		}
-		return printApprovalRequest(a, genesis, transaction, documents[0].LegacyPayments)
+		return printApprovalRequest(a, genesis, transaction, documents[0].Prechecks)
 	})
 	command.Flags().StringVar(&keyPath, "key", "", "`FILE` or PKCS#11 URI with the holder's own key")
 	app.RequireFlags(command, "key")

@@ -25,8 +25,16 @@ type TransactionDocument struct {
 	Operation *types.Operation `json:"operation,omitzero"`
 	Approvals *types.Approvals `json:"approvals,omitzero"`
 	Signed    []byte           `json:"signed"`
-	// LegacyPayments are not signed. They can only make "tx submit" withhold the transaction.
+	Prechecks
+}
+
+// Prechecks are what the checks of "tx submit" need to know of a file. They are not signed, and can only withhold the transaction.
+type Prechecks struct {
 	LegacyPayments payment.LegacyPayments `json:"legacy_payments,omitempty"`
+	RelatedIDs     payment.RelatedIDs     `json:"related_ids,omitempty"`
+	// IsMessage and UndatedCreationTimes let a resent message get its first outcome.
+	IsMessage            bool              `json:"message,omitzero"`
+	UndatedCreationTimes map[int]time.Time `json:"undated_creation_times,omitempty"`
 }
 
 // TransferView is the JSON form of a transfer.
@@ -85,7 +93,7 @@ func (d *TransactionDocument) CheckContent(genesis *types.Genesis) error {
 	if err != nil {
 		return err
 	}
-	expected.LegacyPayments = d.LegacyPayments
+	expected.Prechecks = d.Prechecks
 	actualJSON, actualErr := json.Marshal(d)
 	expectedJSON, expectedErr := json.Marshal(expected)
 	if err = errors.Join(actualErr, expectedErr); err == nil && !bytes.Equal(actualJSON, expectedJSON) {

@@ -59,6 +59,7 @@ func (s *entryServer) listOpenPayments(ctx context.Context, input *openPaymentsI
 		return nil, err
 	}
 	list := &apitypes.OpenPaymentList{AtBlock: s.describeBlock(page.Registry.Height, page.Registry.Slot), Payments: []apitypes.Entry{}}
+	list.MemberOpenCount = page.MemberOpenCount
 	for remaining, detailsBytes := page.Payments, 0; len(remaining) > 0; {
 		if detailsBytes >= maxPageDetailsBytes {
 			page.Next = query.BuildCursor(&page.Payments[len(list.Payments)-1])

@@ -32,6 +32,12 @@ const (
 type Client interface {
 	ListMembers(ctx context.Context) (*client.MemberList, error)
 	GetMemberBalances(ctx context.Context, member string, height *uint64) (*client.MemberBalances, error)
+	WaitForCurrentBlock(ctx context.Context) error
+	ListOpenPayments(ctx context.Context, query client.OpenPaymentQuery) (*client.OpenPaymentList, error)
+	ReadStatement(
+		ctx context.Context, query client.StatementQuery,
+		handleOpening func(*client.StatementOpening) error, handleEntry func(*client.Entry) error,
+	) (*client.StatementClosing, error)
 	Execute(ctx context.Context, key crypto.Signer, transaction *types.Transaction) ([]client.Outcome, error)
 	Pay(ctx context.Context, key crypto.Signer, transfers []types.Transfer, onProgress func(int)) ([]client.Outcome, error)
 }
@@ -42,6 +48,8 @@ type Config struct {
 	Genesis *types.Genesis
 	Member  string
 	Key     types.Signer
+	// ConfirmedIDs are exempt from ReasonPaidUnderOtherID.
+	ConfirmedIDs map[string]bool
 	// NewRun returns a run that looks up the outcomes of a file of any member.
 	NewRun func(member string, file *payment.File) run.Run
 	// OnProgress is called whenever transfers have got their outcomes, also concurrently.
@@ -59,6 +67,8 @@ type Failure struct {
 type Repayment struct {
 	SettledCount int
 	Failures     []Failure
+	// OtherIDs has, for each transfer with ReasonPaidUnderOtherID, the ID of a payment that may be its repeat.
+	OtherIDs map[string]string
 
 	config Config
 	// remaining are the transfers without an outcome, in their original order. Each element is
@@ -69,11 +79,16 @@ type Repayment struct {
 	ownerKeys successor.OwnerKeys
 	// refusals has, by ID, the reason for which a transfer without an outcome must not be sent.
 	refusals map[string]string
+	// isRepaymentID has the IDs of all the member's transfers in the file.
+	isRepaymentID map[string]bool
 }
 
 // Open reads the member's transfers from the export's successor.RepaymentsFile at path.
 func Open(config Config, path string) (*Repayment, error) {
-	r := &Repayment{config: config, ownerKeys: successor.OwnerKeys{}, refusals: map[string]string{}}
+	r := &Repayment{
+		OtherIDs: map[string]string{}, config: config, ownerKeys: successor.OwnerKeys{}, refusals: map[string]string{},
+		isRepaymentID: map[string]bool{},
+	}
 	if err := r.readTransfers(path); err != nil {
 		return nil, err
 	}
@@ -93,6 +108,7 @@ func (r *Repayment) readTransfers(path string) error {
 		}
 		r.remaining = append(r.remaining, transfers)
 		for _, transfer := range transfers {
+			r.isRepaymentID[transfer.ID] = true
 			if originalID, isReturn := transfer.ParseReturn(); isReturn {
 				key := [2]string{transfer.To.Member, originalID}
 				if previous, hasPrevious := lastReturns[key]; hasPrevious && !slices.Contains(transfers, previous) {
@@ -121,6 +137,12 @@ func (r *Repayment) readTransfers(path string) error {
 
 // SettleTransfers returns once no remaining transfer is funded.
 func (r *Repayment) SettleTransfers(ctx context.Context) error {
+	if err := r.removeFinished(ctx); err != nil {
+		return err
+	}
+	if err := r.refusePaidUnderOtherIDs(ctx); err != nil {
+		return err
+	}
 	for previousCount := -1; ; previousCount = len(r.remaining) {
 		members, err := r.config.Client.ListMembers(ctx)
 		if err != nil {

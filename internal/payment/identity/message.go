@@ -25,6 +25,8 @@ const (
 	digestBytes    = 16
 	// messageSeparator precedes the hash of the message in a memo.
 	messageSeparator = "/"
+	// contentDigestIndex is the index of the content digest in Identity.SecondaryIDs.
+	contentDigestIndex = 1
 )
 
 var (
@@ -61,9 +63,13 @@ func DeriveIdentity(payment *iso20022.Payment, amount uint64) (Identity, error) 
 		i.SecondaryIDs[0] = references.UETR
 	}
 	reference := cmp.Or(references.EndToEndID, references.InstructionID, norm.NFC.String(payment.Remittance))
-	debtor := payment.Debtor.FormatBareAccount()
-	i.SecondaryIDs[1] = formatDigest("content", reference, debtor, creditor, amountText, formatDay(payment))
+	i.SecondaryIDs[contentDigestIndex] = formatContentDigest(payment, reference, amountText)
 	return i, cmp.Or(CheckIntact(i.ID), types.ValidateID(i.ID))
+}
+
+func formatContentDigest(payment *iso20022.Payment, reference, amountText string) string {
+	return formatDigest("content", reference, payment.Debtor.FormatBareAccount(), payment.Creditor.FormatBareAccount(),
+		amountText, formatDay(payment))
 }
 
 // DeriveOriginalID returns the ID or the secondary ID of the payment that action refers to, if action repeats the

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"slices"
 	"testing"
 
 	"marlowe.example/marrow/internal/payment/iso20022"
@@ -51,6 +52,23 @@ func TestIdentitiesNeverChange(t *testing.T) {
 			actual != (Identity{test.id, test.secondary, tag + "/022f1276"}) {
 			t.Errorf("%s: identity is %+v with the error %v, expected %q and %q", name, actual, err, test.id,
 				test.secondary)
+		}
+	}
+}
+
+// The expected digests were computed as those of TestIdentitiesNeverChange.
+func TestExportDigestsNeverChange(t *testing.T) {
+	for references, expected := range map[iso20022.References][]string{
+		{EndToEndID: "RENT", TransactionID: "tx"}: {"#2d25e4b6131094aaadb3ca341aa27be0"},
+		{EndToEndID: "RENT"}:                      {"#ab2704482af35669385f9b6d8735f3da"},
+		{InstructionID: "7"}:                      {"#f7acb3d6928f04ac02468a247f7c168c", "#92383d4cb254bc8265a4e3042aa0b0e8"},
+	} {
+		actual := ListExportDigests(&iso20022.Payment{
+			References: references, IsInterbank: true, Dates: []string{"2027-01-31"}, Remittance: "Rent",
+			Debtor: iso20022.Party{Name: "Ann  Birch", IBAN: "DE011"}, Creditor: iso20022.Party{UnqualifiedNumber: "0042"},
+		}, 900_00, true)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the digests of %+v are %q, expected %q", references, actual, expected)
 		}
 	}
 }

@@ -9,10 +9,16 @@ import (
 	"unicode"
 
 	"golang.org/x/text/currency"
+
+	"marlowe.example/marrow/types"
 )
 
-// maxIntegerDigits is the precision of a spreadsheet's numbers.
-const maxIntegerDigits = 15
+const (
+	// maxIntegerDigits is the precision of a spreadsheet's numbers.
+	maxIntegerDigits = 15
+	// Excel saves an integer of minRoundedDigits or more with roundedPrecision digits, as in 1.23457E+11.
+	minRoundedDigits, roundedPrecision = 12, 6
+)
 
 const (
 	digits = "0123456789"
@@ -24,8 +30,15 @@ var (
 	exponentPattern = regexp.MustCompile(`^[\d.,' ]+e[-+]?\d+ ?%?$`)
 	// fieldSeparatorPattern occurs in no amount.
 	fieldSeparatorPattern = regexp.MustCompile(`\d[-/:]\d`)
-	// serialNumberPattern has more long digit groups than a date, or a longer one than a year.
-	serialNumberPattern = regexp.MustCompile(`^([a-z\d/-]*\d{3}[-/]\d{3}[a-z\d/-]*|\d{6,}-\d+)$`)
+	// serialNumberPattern has a layout in which no spreadsheet writes a date, although one may read it as a date.
+	serialNumberPattern = regexp.MustCompile(`^(` + strings.Join([]string{
+		`[a-z\d/-]*\d{3}[-/]\d{3}[a-z\d/-]*`, `\d{3,}[-/](\d+|[a-z]+)`, `(\d+[-/]|[a-z]+[-/]?)\d{3,}`,
+		`\d{4}[-/]\d\d?[-/]\d{3,}`,
+	}, "|") + `)$`)
+	// prefixedNumbersPattern is such a layout too, unless its prefix is a month.
+	prefixedNumbersPattern = regexp.MustCompile(`^([a-z]+)[-/]?\d+([-/]\d+)+$`)
+	// wholeAmountPattern has a prefix, an integer without its leading zeros, and a suffix.
+	wholeAmountPattern = regexp.MustCompile(`^(?:([A-Za-z]{1,4})[- ]?)?0*(\d{1,15})(?:[- ]?([A-Za-z]{1,4}))?$`)
 	// letterSuffixPattern is no hour, although a and p can follow one.
 	letterSuffixPattern = regexp.MustCompile(`^[1-9]\d{2,}-?[a-z]$`)
 	// uuidPattern has no value, although its letters can spell a month or a currency, as in "9763dec".
@@ -49,10 +62,44 @@ func CheckIntact(id string) error {
 	return nil
 }
 
-// CheckStable refuses an ID that must not be signed for a row of a table. A spreadsheet saves a stable ID unchanged
-// or as one that is not stable, so no two versions of a file can pay one row under different IDs.
+// FormatCanonicalID returns the common form of the IDs that a spreadsheet reads as one whole number or amount:
+// 123 for 000123, and FT1 for ft-001 or 1 Ft. It returns "" for any other id.
+func FormatCanonicalID(id string) string {
+	if IsInteger(id) {
+		return id
+	}
+	match := wholeAmountPattern.FindStringSubmatch(id)
+	if match == nil || (match[1] != "" && match[3] != "") {
+		return ""
+	}
+	symbol := strings.ToLower(match[1] + match[3])
+	if symbol != "" && (!isCurrencyWord(symbol) || monthWords[symbol]) {
+		return ""
+	}
+	return strings.ToUpper(symbol) + match[2]
+}
+
+// DeriveRowSecondaryIDs returns the secondary IDs of a table's row: its canonical ID, if that differs from id.
+func DeriveRowSecondaryIDs(id string) types.SecondaryIDs {
+	if canonicalID := FormatCanonicalID(id); canonicalID != id {
+		return types.SecondaryIDs{canonicalID}
+	}
+	return types.SecondaryIDs{}
+}
+
+// CheckUnrounded refuses an integer that results if the format of a cell such as 1.23457E+11 is changed.
+func CheckUnrounded(id string) error {
+	if len(id) < minRoundedDigits || !IsInteger(id) || len(strings.TrimRight(id, "0")) > roundedPrecision {
+		return nil
+	}
+	return fmt.Errorf("id %q has only zeros after its first %d digits, so a spreadsheet may have rounded an id "+
+		"that is paid: restore the ids from their source", id, roundedPrecision)
+}
+
+// CheckStable refuses an ID that must not be signed for a row of a table. A spreadsheet saves a stable ID unchanged,
+// as one that is not stable, or as one with the same canonical ID. So no two versions of a file can pay one row twice.
 func CheckStable(id string) error {
-	if err := CheckIntact(id); err != nil || IsInteger(id) {
+	if err := CheckIntact(id); err != nil || FormatCanonicalID(id) != "" {
 		return err
 	}
 	var cause string
@@ -67,7 +114,7 @@ func CheckStable(id string) error {
 	case !unicode.IsLetter(first) && !unicode.IsDigit(first) && (first != '#' || !isDigits(id[1:])):
 		cause = "starts with a symbol"
 	case mayBeValue(strings.ToLower(id)):
-		cause = "is a number, an amount, a date or a Boolean in some locale"
+		cause = "is how a spreadsheet writes a number, an amount, a date or a Boolean in some locale"
 	default:
 		return nil
 	}
@@ -75,7 +122,7 @@ func CheckStable(id string) error {
 		"if the row is unpaid, %s", id, cause, remedy)
 }
 
-// IsInteger reports whether id is a stable integer. Among stable IDs, only those can result from another ID.
+// IsInteger reports whether id is an integer in the form in which a spreadsheet saves it.
 func IsInteger(id string) bool {
 	return isDigits(id) && len(id) <= maxIntegerDigits && (id[0] != '0' || id == "0")
 }
@@ -98,7 +145,12 @@ func mayBeValue(text string) bool {
 	case slices.Equal(words, []string{"e"}) && exponentPattern.MatchString(text):
 		return true
 	}
-	return areAllWords(isDateOrTimeWord) && !serialNumberPattern.MatchString(text) && mayBeDateOrTime(text, words)
+	return areAllWords(isDateOrTimeWord) && !isSerialNumber(text) && mayBeDateOrTime(text, words)
+}
+
+func isSerialNumber(text string) bool {
+	match := prefixedNumbersPattern.FindStringSubmatch(text)
+	return (match != nil && !monthWords[match[1]]) || serialNumberPattern.MatchString(text)
 }
 
 func isCurrencyWord(word string) bool {

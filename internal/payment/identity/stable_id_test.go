@@ -16,7 +16,8 @@ import (
 
 func TestOrdinaryIDsAreStable(t *testing.T) {
 	const ids = `0|7|123456789012345|a|bob|May|inv-007|INV1001|2027-01-ann|2027-01-bob|Invoice 12|PO-17|SO-1001|` +
-		`A1|1001a|u-1|#17|12_3|` +
+		`R2027001|FT-001|q-0|R-17|CHF0100|100 kr|000123|2027-01|2027/15|1/2027|001/2027|F-2027-1|V-1001|OUT2027|` +
+		`2027-01-001|A1|1001a|u-1|#17|12_3|` +
 		`2027-001|2027/0001|20270115-1|F2027-001|3a4b1c|RE 2027/12|order:7|00000000-0000-4000-8000-000000000001|` +
 		`a47f91a8-5a47-49d1-a83f-0520dec9f10d|D57A5606-C02E-4D55-A49B-6D6849763DEC`
 	for id := range strings.SplitSeq(ids, "|") {
@@ -28,9 +29,9 @@ func TestOrdinaryIDsAreStable(t *testing.T) {
 
 func TestUnstableIDsAreRefusedWithTheirCause(t *testing.T) {
 	for expected, ids := range map[string]string{
-		"in some locale": `000123|1234567890123456|2027.10|2027.1|1,001|1 001|12E3|27e01|5%|2027-01|1/2/27|` +
+		"in some locale": `1234567890123456|2027.10|2027.1|1,001|1 001|12E3|27e01|5%|2027-01-31|1/2/27|` +
 			`Jan-27|1-Mrz|XII-27|12:30|` +
-			`3 PM|011AM|4.002-a.m.|TRUE|wahr|net wier|CHF0100|CHF 100.00|100 kr|R-17|Mo 1.2.2027|R5.1.1|` +
+			`3 PM|011AM|4.002-a.m.|TRUE|wahr|net wier|CHF 100.00|1.000 kr|R2,027,001|Mo 1.2.2027|R5.1.1|` +
 			`2027-01-31T10:30:15|4711 3/3`,
 		"not printable ASCII": "Müller-1|MÃ¼ller|a\tb|１２", "one of the characters": `M?ller|US$5|a\b`,
 		"apostrophe":           "'007",
@@ -40,6 +41,19 @@ func TestUnstableIDsAreRefusedWithTheirCause(t *testing.T) {
 		for id := range strings.SplitSeq(ids, "|") {
 			if err := CheckStable(id); err == nil || !strings.Contains(err.Error(), expected) {
 				t.Errorf("error for %q is %v, expected %q", id, err, expected)
+			}
+		}
+	}
+}
+
+func TestFormsOfOneNumberShareTheirCanonicalID(t *testing.T) {
+	for expected, ids := range map[string]string{
+		"123": "123|000123|00000000000000000123", "0": "0|000", "FT1": "FT1|FT-001|ft 1|1 Ft|01-ft",
+		"": "inv-1|R1R|R1.00|1234567890123456|2027-01",
+	} {
+		for id := range strings.SplitSeq(ids, "|") {
+			if actual := FormatCanonicalID(id); actual != expected {
+				t.Errorf("canonical ID of %q is %q, expected %q", id, actual, expected)
 			}
 		}
 	}
@@ -80,7 +94,7 @@ func saveWithLibreOffice(t *testing.T, ids []string, localeID int) [][]string {
 		"ids.csv"))))).ReadAll())
 }
 
-func TestLibreOfficeChangesNoStableID(t *testing.T) {
+func TestLibreOfficeMakesNoStableIDPayableAgain(t *testing.T) {
 	if _, err := exec.LookPath("soffice"); err != nil {
 		t.Skip("LibreOffice is not installed")
 	}
@@ -94,9 +108,9 @@ func TestLibreOfficeChangesNoStableID(t *testing.T) {
 			changedCount := 0
 			for index, row := range saveWithLibreOffice(t, ids, localeID) {
 				if id, saved := ids[index], row[0]; id != saved {
-					if changedCount++; CheckStable(id) == nil || (CheckStable(saved) == nil && !IsInteger(saved)) {
-						t.Errorf("%q is saved as %q, expected an unstable ID that becomes an unstable one or "+
-							"an integer", id, saved)
+					isLinked := FormatCanonicalID(id) != "" && FormatCanonicalID(id) == FormatCanonicalID(saved)
+					if changedCount++; CheckStable(id) == nil && CheckStable(saved) == nil && !isLinked {
+						t.Errorf("%q is saved as %q, expected an unstable ID or the same canonical ID", id, saved)
 					}
 				}
 			}

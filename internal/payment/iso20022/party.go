@@ -14,6 +14,7 @@ const bankNameSuffix = "/FinInstnId/Nm"
 type Party struct {
 	// Role is "debtor" or "creditor".
 	Role string
+	Name string
 	IBAN string
 	// AccountNumber is unique only at Bank. Its branch, issuer and scheme precede it, each with a colon.
 	AccountNumber string
@@ -41,6 +42,7 @@ func (f fields) listBankIdentifiers(paths *agentPaths) []string {
 
 func (f fields) parseParty(paths *partyPaths) (Party, error) {
 	party := Party{Role: paths.role, IBAN: f[paths.iban], Bank: f.listBankIdentifiers(&paths.bank)}
+	party.Name = f[paths.element+"/Nm"]
 	if len(party.Bank) == 0 && f[paths.bank.element+bankNameSuffix] == "" {
 		party.Bank = []string{NotProvided}
 	}

@@ -26,10 +26,10 @@ var (
 	monthLayouts = strings.Fields("2006-01 2006/01 01/2006 1/2006 01-2006 01.2006 Jan-06 Jan-2006")
 )
 
-// listIntegerForms returns the usual IDs that a spreadsheet can turn into id, or nil unless id is a stable integer.
+// listIntegerForms returns the usual IDs that a spreadsheet can turn into id, or nil unless id is an integer.
 // Earlier releases have signed such IDs.
 func listIntegerForms(id string) []string {
-	if !identity.IsInteger(id) {
+	if id = identity.FormatCanonicalID(id); !identity.IsInteger(id) {
 		return nil
 	}
 	forms := []string{"+" + id}

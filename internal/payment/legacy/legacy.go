@@ -72,7 +72,7 @@ func (p *Payment) ConfirmNewSince(activationTime time.Time) *Payment {
 
 // NewRow returns the Payment of a table's row with the stable id, or nil if no other ID can have become that.
 func NewRow(id string) *Payment {
-	if !identity.IsInteger(id) {
+	if !identity.IsInteger(identity.FormatCanonicalID(id)) {
 		return nil
 	}
 	return new(Payment)

@@ -18,6 +18,9 @@ import (
 var errBeforeVersion5 = errors.New("the network does not enforce secondary IDs before protocol version 5: " +
 	"until then, pay messages with the previous release's marrow command")
 
+// errUsedReference is the remedy for a payment whose own ID an earlier release has used.
+var errUsedReference = errors.New("if it is a new payment, change its reference")
+
 // earlierReleaseCheck applies package legacy to the transfers of a run.
 type earlierReleaseCheck struct {
 	*Run
@@ -133,7 +136,7 @@ func (c *earlierReleaseCheck) refuseUnconfirmed(index int, cause error) {
 	case cause == nil:
 	case result.isDecided(): // Its own ID is used, which no confirmation changes.
 		*result = newRefusal(ReasonEarlierRelease,
-			fmt.Errorf("%w; if it is a new payment, change its reference", cause))
+			fmt.Errorf("%w; %w", cause, errUsedReference))
 	case !c.ConfirmedIDs[transfer.ID]:
 		*result = newRefusal(ReasonEarlierRelease, fmt.Errorf("%w; %s", cause, cmp.Or(c.ConfirmationRemedy, confirmationRemedy)))
 	}

@@ -5,13 +5,22 @@ import (
 	"crypto"
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/types"
 )
 
-// ReasonOpenLimit marks a payment that is not sent yet, because its member has too many open ones.
-const ReasonOpenLimit = "open_payment_limit"
+// The reasons for which a payment is not sent yet.
+const (
+	// ReasonOpenLimit says that its member has too many open payments.
+	ReasonOpenLimit = "open_payment_limit"
+	// ReasonQueueOrder says that it could not follow the earlier payments of its account before its deadline.
+	ReasonQueueOrder = "queue_order"
+)
+
+// maxOpenCountAgeSlots bounds the age of the count of open payments for a small file.
+const maxOpenCountAgeSlots = 2
 
 // OpenPlan divides the transfers at RemainingIndexes, which are all holds or all queued payments.
 type OpenPlan struct {
@@ -26,27 +35,49 @@ type OpenPlan struct {
 // order of the file. Those beyond the member's limit leave RemainingIndexes with ReasonOpenLimit, because
 // a rejection would use up their IDs.
 func (r *Run) PlanOpenPayments(ctx context.Context, isOrdered bool) (*OpenPlan, error) {
-	funded, unfunded, err := r.splitFunded(ctx)
+	queue, err := r.readQueueHead(ctx)
 	if err != nil {
 		return nil, err
 	}
-	capacity := types.MaxProtocolVersion().Rules().MaxMemberOpenPayments - len(r.listOpenIndexes())
+	funded, unfunded, err := r.splitFunded(ctx, len(queue.Payments) > 0)
+	if err != nil {
+		return nil, err
+	}
+	capacity := types.MaxProtocolVersion().Rules().MaxMemberOpenPayments - max(queue.MemberOpenCount, len(r.listOpenIndexes()))
 	waitingCount := min(len(unfunded), max(capacity, 0))
 	plan := &OpenPlan{funded: funded, waiting: unfunded[:waitingCount], isOrdered: isOrdered}
-	r.markWithheld(unfunded[waitingCount:])
+	r.markWithheld(unfunded[waitingCount:], ReasonOpenLimit)
 	r.RemainingIndexes = r.selectUndecided(r.RemainingIndexes)
-	countByAccount := map[types.Account]int{}
-	for position := 0; isOrdered && position < len(plan.waiting); position++ {
-		from := r.Transfers[plan.waiting[position]].From
-		plan.MinSlotCount = max(plan.MinSlotCount, countByAccount[from]/types.MaxTransfersPerTransaction)
-		countByAccount[from]++
+	if !isOrdered {
+		return plan, nil
 	}
-	return plan, nil
+	blockCount, err := r.Client.CountBlocksInOrder(ctx, r.selectTransfers(plan.waiting))
+	plan.MinSlotCount = max(blockCount-1, 0)
+	return plan, err
 }
 
-func (r *Run) markWithheld(indexes []int) {
+// isLarge reports whether the remaining transfers need several transactions.
+func (r *Run) isLarge() bool { return len(r.RemainingIndexes) > types.MaxTransfersPerTransaction }
+
+// readQueueHead returns the member's first queued payment, and its count of open payments. For a large file, it and
+// all later reads are from a block after this call. A small file takes a recent block, which saves a slot.
+func (r *Run) readQueueHead(ctx context.Context) (*client.OpenPaymentList, error) {
+	query := client.OpenPaymentQuery{Member: r.Member, Kind: types.ItemQueued, Limit: 1}
+	if !r.isLarge() {
+		queue, err := r.Client.ListOpenPayments(ctx, query)
+		if err != nil || time.Since(queue.BlockTime) <= maxOpenCountAgeSlots*r.Genesis.SlotDuration() {
+			return queue, err
+		}
+	}
+	if err := r.Client.WaitForCurrentBlock(ctx); err != nil {
+		return nil, err
+	}
+	return r.Client.ListOpenPayments(ctx, query)
+}
+
+func (r *Run) markWithheld(indexes []int, reason string) {
 	for _, index := range r.selectUndecided(indexes) {
-		r.Results[index].Reason = ReasonOpenLimit
+		r.Results[index].Reason = reason
 	}
 }
 
@@ -63,8 +94,9 @@ func (r *Run) SendOpenPayments(ctx context.Context, key crypto.Signer, plan *Ope
 		return err
 	}
 	if slices.ContainsFunc(plan.waiting, func(index int) bool { return r.Results[index].Reason == types.OutcomeLimitExceeded.String() }) {
-		r.markWithheld(plan.waiting)
+		r.markWithheld(plan.waiting, ReasonOpenLimit)
 	}
+	r.markWithheld(plan.waiting, ReasonQueueOrder)
 	// A submission returns the first outcome, and gridlock resolution can end a payment in that very block.
 	return r.checkIDs(ctx, slices.DeleteFunc(slices.Clone(r.RemainingIndexes), func(index int) bool {
 		return r.Results[index].Status != types.StatusQueued
@@ -73,13 +105,9 @@ func (r *Run) SendOpenPayments(ctx context.Context, key crypto.Signer, plan *Ope
 
 // splitFunded separates the leading queued payments of each account that will settle at once, in any order.
 // It finds none among the transfers of a single transaction, whose order is kept anyway, or behind an existing queue.
-func (r *Run) splitFunded(ctx context.Context) (funded, waiting []int, _ error) {
-	if len(r.RemainingIndexes) <= types.MaxTransfersPerTransaction || r.Transfers[r.RemainingIndexes[0]].Kind != types.ItemQueued {
+func (r *Run) splitFunded(ctx context.Context, hasQueue bool) (funded, waiting []int, _ error) {
+	if hasQueue || !r.isLarge() || r.Transfers[r.RemainingIndexes[0]].Kind != types.ItemQueued {
 		return nil, r.RemainingIndexes, nil
-	}
-	queue, err := r.Client.ListOpenPayments(ctx, client.OpenPaymentQuery{Member: r.Member, Kind: types.ItemQueued, Limit: 1})
-	if err != nil || len(queue.Payments) > 0 {
-		return nil, r.RemainingIndexes, err
 	}
 	_, available, err := r.ReadAvailable(ctx)
 	if err != nil {

@@ -84,7 +84,8 @@ func (r *Run) newReceiptResult(receipt *types.Receipt) Result {
 		Status: receipt.Status, Reason: receipt.Reason, Height: receipt.Height,
 		ReasonCode: GetPayeeReason(receipt), IsDuplicate: receipt.Reason == ReasonDuplicate,
 	}
-	if receipt.FirstHeight != 0 {
+	// A queued payment that arrives after its deadline has no first outcome, but it is no hold either.
+	if receipt.FirstHeight != 0 || (receipt.Kind == types.ItemQueued && receipt.Status == types.StatusTimedOut) {
 		result.FirstStatus = receipt.Kind.GetOpenOutcome().Status()
 	}
 	if r.KeepsReceipts || receipt.Status.IsOpen() {
@@ -147,7 +148,7 @@ func (r *Run) IsResentPayment(index int, receipt *types.Receipt) bool {
 	tag, _ := identity.ParseMemo(transfer.Memo)
 	paidTag, _ := identity.ParseMemo(receipt.Memo)
 	creationTime, isUndated := r.UndatedCreationTimes[index]
-	return r.Message != nil && paidTag == tag && receipt.ID == transfer.ID &&
+	return (r.Message != nil || r.IsSignedMessage) && paidTag == tag && receipt.ID == transfer.ID &&
 		receipt.Amount == types.FormatAmount(transfer.Amount, r.Genesis.Decimals) &&
 		(!isUndated || receipt.Memo == transfer.Memo || creationTime.Sub(receipt.BlockTime).Abs() < maxUndatedDelay)
 }

@@ -20,7 +20,7 @@ type Config struct {
 	Client  *client.Client
 	Genesis *types.Genesis
 	Member  string
-	// ConfirmedIDs are those of payments that the operator has found to be new. Only a used ID or UETR refuses them.
+	// ConfirmedIDs are those of payments that the operator has found to be new. Only a used ID or UETR, or an unstable ID, refuses them.
 	ConfirmedIDs map[string]bool
 	// ConfirmationRemedy, unless empty, says how to pay what an earlier release may have paid.
 	ConfirmationRemedy string
@@ -50,7 +50,9 @@ func (r *Run) CheckPayments(ctx context.Context) error {
 		return err
 	}
 	if r.IsTable() {
-		r.refuseUnstableIDs(r.selectUndecided(indexes))
+		if err := r.checkRowIDs(ctx, r.selectUndecided(indexes)); err != nil {
+			return err
+		}
 	}
 	if err := r.checkEarlierReleases(ctx, indexes); err != nil {
 		return err
@@ -58,9 +60,7 @@ func (r *Run) CheckPayments(ctx context.Context) error {
 	if err := r.checkSecondaryIDs(ctx, r.selectUndecided(indexes)); err != nil {
 		return err
 	}
-	if r.Message != nil {
-		r.refuseRepeatsWithinMessage()
-	}
+	r.refuseRepeatsWithinFile()
 	r.RemainingIndexes = r.selectUndecided(indexes)
 	return nil
 }
@@ -99,97 +99,28 @@ func (r *Run) checkIDs(ctx context.Context, indexes []int) error {
 	})
 }
 
-func (r *Run) refuseUnstableIDs(indexes []int) {
+// checkRowIDs refuses the rows at indexes whose IDs must not be signed.
+func (r *Run) checkRowIDs(ctx context.Context, indexes []int) (err error) {
+	activation := client.Version5Activation{IsActive: true}
+	if slices.ContainsFunc(indexes, func(index int) bool { return hasSecondaryIDs(r.Transfers[index]) }) {
+		if activation, err = r.Client.GetVersion5Activation(ctx); err != nil {
+			return err
+		}
+	}
+	r.refuseUnstableIDs(indexes, activation.IsActive)
+	return nil
+}
+
+func (r *Run) refuseUnstableIDs(indexes []int, allowsSecondaryIDs bool) {
 	for _, index := range indexes {
-		if err := identity.CheckStable(r.Transfers[index].ID); err != nil {
+		id := r.Transfers[index].ID
+		if err := identity.CheckStable(id); err != nil {
 			r.Results[index] = newRefusal(ReasonUnstableID, err)
-		}
-	}
-}
-
-// checkSecondaryIDs sets the results of the transfers at indexes of which a secondary ID is used.
-func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
-	listIDs := func(index int) []string { return r.Transfers[index].SecondaryIDs.List() }
-	return r.lookUpRows(ctx, indexes, listIDs, true, func(index int, lookups []client.Lookup) error {
-		for _, lookup := range lookups {
-			switch receipt := lookup.Receipt; {
-			case receipt == nil && !isPruned(&lookup):
-			case receipt != nil && receipt.ID == r.Transfers[index].ID: // It has an outcome since checkIDs.
-				return r.checkIDs(ctx, []int{index})
-			case r.omitConfirmedDigest(index, lookup.ID):
-			case receipt != nil:
-				r.Results[index] = newDuplicate(describeRepeat(lookup.ID, describeReceipt(receipt)))
-				return nil
-			default:
-				r.Results[index] = newRefusal(ReasonPruned,
-					describeRepeat(lookup.ID, "a payment in a pruned block or on a predecessor network"))
-			}
-		}
-		return nil
-	})
-}
-
-// omitConfirmedDigest removes secondaryID from the transfer at index, if it is a digest and the payment is confirmed.
-func (r *Run) omitConfirmedDigest(index int, secondaryID string) (isOmitted bool) {
-	transfer := &r.Transfers[index]
-	if isOmitted = r.ConfirmedIDs[transfer.ID] && identity.IsDigest(secondaryID); isOmitted {
-		transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], secondaryID)] = ""
-	}
-	return isOmitted
-}
-
-// describeRepeat returns the cause for a payment whose secondaryID is that of original.
-func describeRepeat(secondaryID, original string) error {
-	if identity.IsDigest(secondaryID) {
-		return fmt.Errorf("the payment repeats the reference, accounts and amount of %s; %s", original,
-			confirmationRemedy)
-	}
-	return fmt.Errorf("the UETR %q is that of %s", secondaryID, original)
-}
-
-// refuseRepeatsWithinMessage lets only one payment of the message have each ID: the first that has an outcome, or
-// else the first. The others are refused whether or not that one settles, so that each run gives the same answer.
-func (r *Run) refuseRepeatsWithinMessage() {
-	firstIndexByID := make(map[string]int, len(r.Transfers))
-	var undecidedIndexes, refusedIndexes []int
-	for index := range r.Results {
-		switch result := &r.Results[index]; {
-		case result.Status == StatusRefused:
-			refusedIndexes = append(refusedIndexes, index)
-		case result.isDecided():
-			r.claimIDs(index, firstIndexByID)
-		default:
-			undecidedIndexes = append(undecidedIndexes, index)
-		}
-	}
-	// An ID that is claimed so far is used, so its conflict is one with a payment of this message.
-	for _, index := range refusedIndexes {
-		if _, isClaimed := firstIndexByID[r.Transfers[index].ID]; isClaimed {
-			r.claimIDs(index, firstIndexByID)
-		}
-	}
-	for _, index := range undecidedIndexes {
-		r.claimIDs(index, firstIndexByID)
-	}
-}
-
-// claimIDs adds the IDs of the transfer at index to firstIndexByID, and refuses it if another has claimed one.
-func (r *Run) claimIDs(index int, firstIndexByID map[string]int) {
-	transfer := &r.Transfers[index]
-	for _, id := range append([]string{transfer.ID}, transfer.SecondaryIDs.List()...) {
-		firstIndex, isClaimed := firstIndexByID[id]
-		if !isClaimed {
-			firstIndexByID[id] = index
-			continue
-		}
-		original := fmt.Sprintf("payment %d of this message", r.RowNumbers[firstIndex])
-		if id == transfer.ID {
-			r.Results[index] = newDuplicate(fmt.Errorf("the id %q is that of %s", id, original))
-			return
-		}
-		if !r.Results[index].isDecided() && !r.omitConfirmedDigest(index, id) {
-			r.Results[index] = newDuplicate(describeRepeat(id, original))
-			return
+		} else if err := identity.CheckUnrounded(id); err != nil && !r.ConfirmedIDs[id] {
+			r.Results[index] = newRefusal(ReasonUnstableID, fmt.Errorf("%w; %s", err, confirmationRemedy))
+		} else if !allowsSecondaryIDs && hasSecondaryIDs(r.Transfers[index]) {
+			r.Results[index] = newRefusal(ReasonUnstableID, fmt.Errorf("a spreadsheet may change id %q, which the ledger "+
+				"recognizes only from protocol version 5 on: if the row is unpaid, give it a prefix such as inv-", id))
 		}
 	}
 }
@@ -218,12 +149,18 @@ func (r *Run) sendTransfers(ctx context.Context, key crypto.Signer, indexes []in
 	if len(indexes) == 0 {
 		return nil
 	}
+	if err := r.limitSecondaryIDs(ctx, indexes); err != nil {
+		return err
+	}
 	outcomes, err := pay(ctx, key, r.selectTransfers(indexes), onProgress)
 	var contestedIndexes []int
 	for position := range outcomes {
 		index, outcome := indexes[position], &outcomes[position]
 		if r.Results[index] = newOutcomeResult(outcome); outcome.Error != nil || outcome.IsDuplicatePayment() {
 			contestedIndexes = append(contestedIndexes, index)
+		}
+		if outcome.Status == types.StatusTimedOut {
+			r.Results[index] = r.newReceiptResult(outcome.Receipt())
 		}
 		if r.KeepsReceipts {
 			r.Results[index].outcome = outcome
@@ -233,6 +170,23 @@ func (r *Run) sendTransfers(ctx context.Context, key crypto.Signer, indexes []in
 		return err
 	}
 	return r.explainContested(ctx, contestedIndexes)
+}
+
+// limitSecondaryIDs removes from the transfers at indexes the secondary IDs that the network does not allow yet.
+func (r *Run) limitSecondaryIDs(ctx context.Context, indexes []int) error {
+	maxCount := r.Genesis.ProtocolVersion().GetSecondaryIDLimit()
+	if !slices.ContainsFunc(indexes, func(index int) bool { return r.Transfers[index].CountItems() > 1+maxCount }) {
+		return nil
+	}
+	protocol, err := r.Client.GetProtocol(ctx)
+	if err != nil {
+		return err
+	}
+	maxCount = protocol.Version.GetSecondaryIDLimit()
+	for _, index := range indexes {
+		r.Transfers[index].SecondaryIDs, _ = r.Transfers[index].SecondaryIDs.Truncate(maxCount)
+	}
+	return nil
 }
 
 // explainContested looks up which payments have taken the IDs of the transfers at indexes since CheckPayments.
@@ -247,7 +201,7 @@ func (r *Run) explainContested(ctx context.Context, indexes []int) error {
 		}
 		for _, lookup := range lookups[1:] {
 			if lookup.Receipt != nil && result.Reason == ReasonDuplicate && lookup.Receipt.ID != lookups[0].ID {
-				result.Cause, result.IsDuplicate = describeRepeat(lookup.ID, describeReceipt(lookup.Receipt)), true
+				result.Cause, result.IsDuplicate = describeRepeat(&r.Transfers[index], lookup.ID, describeReceipt(lookup.Receipt)), true
 			}
 		}
 		return nil

@@ -133,6 +133,7 @@ func readBounded(input io.Reader) ([]byte, error) {
 
 // addTransfer records a row, with formatErr if its format's reader found it invalid.
 func (p *parser) addTransfer(rowNumber int, transfer types.Transfer, formatErr error) {
+	transfer.SecondaryIDs = identity.DeriveRowSecondaryIDs(transfer.ID)
 	err := cmp.Or(CheckDecoded(transfer.ID, transfer.Memo), formatErr, p.CheckTransfer(&transfer))
 	if firstRowNumber, isUsed := p.rowNumberByID[transfer.ID]; isUsed {
 		err = fmt.Errorf("duplicate id %.64q, first used in row %d: each payment needs its own", transfer.ID, firstRowNumber)

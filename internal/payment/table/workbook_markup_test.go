@@ -92,6 +92,45 @@ func TestCanceledOrAlteredCellIsRefusedByName(t *testing.T) {
 	}
 }
 
+func TestColorsAreComparedByTheirRGBValues(t *testing.T) {
+	const expected = "cell C6: it has text in the color"
+	requireInvisible := func(font excelize.Font, fill string, editWorkbook workbookEdit) {
+		t.Helper()
+		for _, setFont := range []workbookEdit{
+			setStyle("C6", "C6", excelize.Style{Font: &font, Fill: newSolidFill(fill)}),
+			func(workbook *excelize.File) error {
+				plain := excelize.Style{Font: &excelize.Font{Color: "7F1F7F"}, Fill: newSolidFill(fill)}
+				return errors.Join(setStyle("C6", "C6", plain)(workbook), setRuns("C6", "80", font, "75.00")(workbook))
+			},
+		} {
+			_, err := Read(buildWorkbook(func(workbook *excelize.File) error {
+				return errors.Join(editWorkbook(workbook), setFont(workbook))
+			}), testOptions)
+			requireError(t, err, expected)
+		}
+	}
+	keepWorkbook := func(*excelize.File) error { return nil }
+	for index := 2; index < 10; index++ {
+		for _, tint := range []float64{0, -0.5, 0.6} {
+			// The result of ThemeColor starts with an alpha channel.
+			fill := excelize.ThemeColor(excelize.NewFile().GetBaseColor("", 0, &index), tint)[2:]
+			requireInvisible(excelize.Font{ColorTheme: &index, ColorTint: tint}, fill, keepWorkbook)
+		}
+	}
+	for index := 1; index < 64; index++ {
+		requireInvisible(excelize.Font{ColorIndexed: index}, excelize.IndexedColorMapping[index], keepWorkbook)
+	}
+	requireInvisible(excelize.Font{ColorTheme: new(4)}, "123456", func(workbook *excelize.File) error {
+		workbook.Theme.ThemeElements.ClrScheme.Accent1.SrgbClr.Val = new("123456")
+		return nil
+	})
+	_, err := Read(editWorkbookXML(replacePatterns(
+		amountCellPattern, `<c r="C6" t="inlineStr"><is><r><rPr><color indexed="0"/></rPr><t>75.00</t></r></is></c>`,
+		"</styleSheet>", `<colors><indexedColors><rgbColor rgb="00FFFFFF"/></indexedColors></colors></styleSheet>`,
+	)), testOptions)
+	requireError(t, err, expected)
+}
+
 func TestStrikethroughInInlineStringsAndExtensionsIsRefused(t *testing.T) {
 	for expected, pairs := range map[string][]string{
 		"cell C6: it has strikethrough": {

@@ -35,7 +35,7 @@ type conditionalFormats struct {
 
 // addElement takes the elements of a sheet, including those of Excel 2010's extension.
 func (c *conditionalFormats) addElement(e *element, w *Workbook) error {
-	c.pendingStyle.addElement(e)
+	c.pendingStyle.addElement(e, w.colors)
 	switch {
 	case e.name == "cfRule":
 		if index, err := strconv.Atoi(e.getAttribute("dxfId")); err == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 )
 
@@ -20,8 +21,6 @@ const (
 	MarkupSuperscript
 	MarkupDrawing
 	MarkupTinyFont
-	// markupWhiteRun is set if a part of the text is white, which is MarkupInvisible without a fill.
-	markupWhiteRun
 
 	// MarkupCancellation has the attributes that cancel a whole row.
 	MarkupCancellation = MarkupStrikethrough | MarkupDiagonalBorder
@@ -56,27 +55,26 @@ type appearance struct {
 }
 
 // addFontElement takes a child of a font, or of the properties of a text run.
-func (a *appearance) addFontElement(e *element) {
+func (a *appearance) addFontElement(e *element, colors *palette) {
 	switch {
 	case e.name == "strike" && !e.isFalse("val"):
 		a.markup |= MarkupStrikethrough
 	case e.name == "vertAlign" && e.getAttribute("val") != "baseline":
 		a.markup |= MarkupSuperscript
 	case e.name == "color":
-		a.textColor = parseColor(e)
+		a.textColor = colors.parseColor(e)
 	case e.name == "sz" && isBelow(e.getAttribute("val"), minReadablePoints):
 		a.markup |= MarkupTinyFont
 	}
 }
 
-// computeMarkup returns the Markup of a cell with this appearance whose text runs have runMarkup.
-func (a appearance) computeMarkup(runMarkup Markup) Markup {
-	background := cmp.Or(a.backgroundColor, colorWhite)
-	if areColorsSimilar(cmp.Or(a.textColor, colorBlack), background) ||
-		(runMarkup&markupWhiteRun != 0 && areColorsSimilar(background, colorWhite)) {
-		runMarkup |= MarkupInvisible
+// computeMarkup returns the Markup of a cell with this appearance and with content.
+func (a appearance) computeMarkup(content formattedText) Markup {
+	isInvisible := func(color string) bool { return areColorsSimilar(color, cmp.Or(a.backgroundColor, colorWhite)) }
+	if isInvisible(cmp.Or(a.textColor, colorBlack)) || slices.ContainsFunc(content.runColors, isInvisible) {
+		return a.markup | content.markup | MarkupInvisible
 	}
-	return (a.markup | runMarkup) &^ markupWhiteRun
+	return a.markup | content.markup
 }
 
 // applyStyle returns a under the differential style of a conditional format.
@@ -91,14 +89,14 @@ type appearanceScanner struct {
 	hasDiagonalLine                         bool
 }
 
-func (s *appearanceScanner) addElement(e *element) {
+func (s *appearanceScanner) addElement(e *element, colors *palette) {
 	switch {
 	case e.parentName == "font":
-		s.addFontElement(e)
+		s.addFontElement(e, colors)
 	case e.name == "fgColor":
-		s.foregroundColor = parseColor(e)
+		s.foregroundColor = colors.parseColor(e)
 	case e.name == "bgColor":
-		s.patternBackgroundColor = parseColor(e)
+		s.patternBackgroundColor = colors.parseColor(e)
 	case e.name == "gradientFill":
 		s.backgroundColor = colorPattern
 	case e.name == "patternFill":
@@ -131,8 +129,8 @@ type styleAppearances struct {
 	byList map[string][]appearance
 }
 
-func (s *styleAppearances) addElement(e *element) error {
-	s.scanner.addElement(e)
+func (s *styleAppearances) addElement(e *element, colors *palette) error {
+	s.scanner.addElement(e, colors)
 	switch e.parentName {
 	case "cellXfs":
 		font, fill := s.findAppearance("fonts", e.getAttribute("fontId")), s.findAppearance("fills", e.getAttribute("fillId"))

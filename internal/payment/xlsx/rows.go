@@ -58,7 +58,7 @@ type cellScanner struct {
 func (s *cellScanner) formatCellName() string { return FormatCellName(s.columnNumber-1, s.rowNumber) }
 
 // addElement calls visit if e is a cell.
-func (s *cellScanner) addElement(e *element, visit func(*cellContent) error) error {
+func (s *cellScanner) addElement(e *element, colors *palette, visit func(*cellContent) error) error {
 	switch content := &s.content; {
 	case e.name == "row" && e.parentName == "sheetData":
 		return s.finishRow(e.getAttribute("r"))
@@ -70,7 +70,7 @@ func (s *cellScanner) addElement(e *element, visit func(*cellContent) error) err
 		*content = cellContent{}
 		return err
 	case e.parentName != "c":
-		return content.inlineText.addElement(e)
+		return content.inlineText.addElement(e, colors)
 	case e.name == "f":
 		content.hasFormula, content.formula = true, append(content.formula[:0], e.text...)
 		content.isAlwaysCalculated = e.isTrue("ca") || e.isTrue("aca")
@@ -136,7 +136,7 @@ func (w *Workbook) convertCell(e *element, content *cellContent) (Cell, error) {
 	default:
 		cell.IsNumber, content.hasValue = cell.Value != "", cell.Value != ""
 	}
-	cell.Markup = w.appearances.getAppearance("cellXfs", cell.styleIndex).computeMarkup(formatted.markup)
+	cell.Markup = w.appearances.getAppearance("cellXfs", cell.styleIndex).computeMarkup(formatted)
 	return cell, nil
 }
 
@@ -149,7 +149,7 @@ func (s *Sheet) ScanRows(visit func(*Row) error) error {
 	var row Row
 	w, cellCount, textBytes := s.workbook, 0, 0
 	return w.parts.scanPart(s.partName, maxUnzippedBytes, func(e *element) error {
-		err := scanner.addElement(e, func(content *cellContent) error {
+		err := scanner.addElement(e, w.colors, func(content *cellContent) error {
 			cell, err := w.convertCell(e, content)
 			if cell.Err = cmp.Or(w.calculation.checkFormula(content), cell.Err); cell.Value == "" && cell.Err == nil {
 				return err

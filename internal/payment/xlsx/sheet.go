@@ -86,7 +86,7 @@ func (s *Sheet) addLayoutElement(e *element) error {
 		}
 		s.hiddenColumns = append(s.hiddenColumns, cellRange{firstColumn: first, lastColumn: last})
 	}
-	return scanner.addElement(e, func(content *cellContent) error {
+	return scanner.addElement(e, w.colors, func(content *cellContent) error {
 		cell, err := w.convertCell(e, content)
 		s.HasContent = s.HasContent || content.hasFormula || len(cell.Value) > maxBlankBytes ||
 			strings.TrimSpace(cell.Value) != ""
@@ -172,7 +172,7 @@ func (c *Column) CheckMarkup(cell Cell, rowNumber int, allowed Markup) error {
 		if !rows.hasRow(rowNumber) {
 			continue
 		}
-		if markup := own.applyStyle(c.sheet.conditionalFormats.formats[index].style).computeMarkup(0) &^ allowed; markup != 0 {
+		if markup := own.applyStyle(c.sheet.conditionalFormats.formats[index].style).computeMarkup(formattedText{}) &^ allowed; markup != 0 {
 			return fmt.Errorf("with its conditional formatting, %w", markup.Check())
 		}
 	}

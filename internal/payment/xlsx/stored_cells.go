@@ -62,7 +62,7 @@ func (s *Sheet) loadCells(remainingCount *int) (*storedCells, error) {
 				l.arrayRanges = append(l.arrayRanges, filled)
 			}
 		}
-		err := l.scanner.addElement(e, func(content *cellContent) error {
+		err := l.scanner.addElement(e, s.workbook.colors, func(content *cellContent) error {
 			cell, err := s.workbook.convertCell(e, content)
 			if cell.Value != "" || content.hasFormula {
 				l.pendingRow = append(l.pendingRow, pendingCell{storedCell{

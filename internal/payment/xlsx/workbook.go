@@ -23,6 +23,7 @@ type Workbook struct {
 	parts                                   archive
 	sharedStrings                           []formattedText
 	appearances                             styleAppearances
+	colors                                  *palette
 	formats                                 numberFormats
 	calculation                             calculation
 	mergedRangeCount, conditionalRangeCount int
@@ -47,18 +48,20 @@ func Open(data []byte) (*Workbook, error) {
 	relationships, err := parts.readRelationships(workbookPart)
 	stringsPart, stringsErr := findPart(relationships, "sharedStrings")
 	stylesPart, stylesErr := findPart(relationships, "styles")
+	themePart, themeErr := findPart(relationships, "theme")
 	w := &Workbook{
-		parts: parts, formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber},
+		parts: parts, colors: newPalette(), formats: newNumberFormats(), calculation: calculation{minReferencedRow: maxRowNumber},
 		sheetByName: map[string]*Sheet{}, formulaByName: map[nameKey]string{},
 		appearances: styleAppearances{byList: map[string][]appearance{}},
 	}
-	if err = cmp.Or(err, stringsErr, stylesErr); err == nil {
+	if err = cmp.Or(err, stringsErr, stylesErr, themeErr); err == nil {
 		err = cmp.Or(w.readSheetList(workbookPart, relationships), w.readDataSources(relationships))
 	}
+	if err == nil && parts[themePart] != nil {
+		err = w.colors.readTheme(parts, themePart)
+	}
 	if err == nil && parts[stylesPart] != nil {
-		err = parts.scanPart(stylesPart, maxMetadataBytes, func(e *element) error {
-			return cmp.Or(w.formats.addElement(e), w.appearances.addElement(e))
-		})
+		err = w.readStyles(stylesPart)
 	}
 	if err == nil && parts[stringsPart] != nil {
 		err = w.readSharedStrings(stringsPart)
@@ -67,6 +70,16 @@ func Open(data []byte) (*Workbook, error) {
 		err = parts.scanPart(w.Sheets[index].partName, maxUnzippedBytes, w.Sheets[index].addLayoutElement)
 	}
 	return w, err
+}
+
+// readStyles makes two passes, because the indexed colors follow the fonts and fills that use them.
+func (w *Workbook) readStyles(partName string) error {
+	if err := w.parts.scanPart(partName, maxMetadataBytes, w.colors.addStyleElement); err != nil {
+		return err
+	}
+	return w.parts.scanPart(partName, maxMetadataBytes, func(e *element) error {
+		return cmp.Or(w.formats.addElement(e), w.appearances.addElement(e, w.colors))
+	})
 }
 
 func (w *Workbook) readSheetList(partName string, relationships map[string]relationship) error {
@@ -115,7 +128,7 @@ func (w *Workbook) readSharedStrings(partName string) error {
 	var text richText
 	return w.parts.scanPart(partName, maxUnzippedBytes, func(e *element) error {
 		if e.name != "si" {
-			return text.addElement(e)
+			return text.addElement(e, w.colors)
 		} else if len(w.sharedStrings) == maxSharedStrings {
 			return fmt.Errorf("it exceeds the limit of %d shared strings", maxSharedStrings)
 		}

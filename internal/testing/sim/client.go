@@ -36,9 +36,9 @@ func (c *Cluster) SubmitTransfer() {
 
 // drawSecondaryIDs returns none for half of the calls under Config.HasSecondaryIDs. They are few, so that most repeat.
 func (c *Cluster) drawSecondaryIDs() (ids types.SecondaryIDs) {
-	const valueCount = 3
+	const valueCount, maxIDCount = 3, 2 // Protocol version 5 allows two.
 	if c.config.HasSecondaryIDs {
-		for index := range drawElement(c.random, 0, 0, 1, types.MaxSecondaryIDs) {
+		for index := range drawElement(c.random, 0, 0, 1, maxIDCount) {
 			ids[index] = fmt.Sprintf("reference-%d-%d", index, c.random.IntN(valueCount))
 		}
 	}
