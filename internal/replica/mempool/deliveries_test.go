@@ -29,6 +29,7 @@ func TestWideAreaBatchesGrowOnlyWhileTwoOtherNodesConfirmThemQuickly(t *testing.
 			t.Errorf("batches have %d bytes after %s, expected %d", actual, event, expected)
 		}
 	}
+	n.Context.LastBlockBytes = 4 << 20
 	confirmBatch(slow, first, second)
 	checkBatchBytes("slow confirmations", minBytes)
 	confirmBatch(fast, self, first, first, 104)
@@ -36,6 +37,9 @@ func TestWideAreaBatchesGrowOnlyWhileTwoOtherNodesConfirmThemQuickly(t *testing.
 	confirmBatch(fast, first, second)
 	confirmBatch(slow, first, second)
 	checkBatchBytes("a fast and a slow batch", maxBatchGrowthFactor*minBytes)
+	n.Context.LastBlockBytes = 1 << 20
+	checkBatchBytes("a small block", minBytes)
+	n.Context.LastBlockBytes = 4 << 20
 	for range 32 {
 		confirmBatch(slow, first, second)
 	}

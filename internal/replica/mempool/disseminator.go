@@ -217,10 +217,12 @@ func (d *Disseminator) useReserve() bool {
 
 // getBatchGrowthBytes returns by how much the batches between sites are enlarged. Each costs every validator as
 // much as about 30 transfers, but larger ones overflow the queues of narrow links (journal/batch-sizes.md).
-// A large block or a fast confirmation shows that the links are wide.
+// A large block or a fast confirmation shows that the links are wide. A small load gains nothing, and
+// larger batches suffer more from lost packets.
 func (d *Disseminator) getBatchGrowthBytes() int {
-	const minBlockBytes, divisor = 5 << 20, 96
-	return max((d.ctx.LastBlockBytes-minBlockBytes)/divisor, d.carriedBytes-d.tuning.WideAreaBatchBytes, 0)
+	const smallBlockBytes, largeBlockBytes, divisor = 3 << 19, 5 << 20, 96
+	confirmedBytes := min(d.carriedBytes-d.tuning.WideAreaBatchBytes, 2*(d.ctx.LastBlockBytes-smallBlockBytes)/divisor)
+	return max((d.ctx.LastBlockBytes-largeBlockBytes)/divisor, confirmedBytes, 0)
 }
 
 // selectWideAreaBatchBytes lets batches grow with the load while they have time for further round trips.
