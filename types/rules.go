@@ -124,6 +124,8 @@ type Rules struct {
 	HasGrowingWindows bool
 	// HasSparseMesh is set if a node connects only to the peers that it needs, and broadcast trees follow a sparse graph.
 	HasSparseMesh bool
+	// RelaysPairNotices lets an envelope carry a pair notice, which the relays of earlier releases refuse.
+	RelaysPairNotices bool
 	// ParameterBounds is nil if a proposal can set any valid Parameters.
 	ParameterBounds *ParameterBounds
 	// MinClientVersion is the lowest version whose clients can verify the outcomes of their
@@ -335,6 +337,7 @@ func buildProtocolRules() []Rules {
 	version6.MaxGridlockChainLength = 15
 	version6.ClearsDecryptionKey = true
 	version6.RegistersWithoutStake = true
+	version6.RelaysPairNotices = true
 
 	return []Rules{version1, version2, version3, version4, version5, version6}
 }

@@ -35,7 +35,7 @@ const confirmationPollCount = 4
 // watchConfirmation calls pollConfirmation up to remainingCount times.
 func (n *node) watchConfirmation(remainingCount int) {
 	table := n.replica.Peers
-	if table.Role() == peers.RoleActive {
+	if table.Role() == peers.RoleActive && table.Coverage.HasRecentTip() {
 		return
 	}
 	if n.pollConfirmation(); remainingCount > 1 && table.Role() <= peers.RoleRecovering && !table.Coverage.HasRecentTip() {

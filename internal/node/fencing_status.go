@@ -45,10 +45,9 @@ func describeFencingWait(set *types.ValidatorSet, report *fencing.Report) *apity
 	}
 	described := &apitypes.FencingWait{Majority: selectRemedy(set, wait.Candidates, wait.MissingRegisteredStake)}
 	if wait.CanMassRestart {
-		// A marked standby counts once its primary returns.
-		eligible := slices.Concat(wait.Absent, wait.MarkedStandbys)
+		eligible := slices.Concat(wait.Absent, wait.HalfPairs)
 		described.MassRestart = new(selectRemedy(set, eligible, wait.MissingMassRestartStake))
-		described.NeedsFirstConfirmation = report.RegisteredStake == 0
+		described.NeedsFirstConfirmation = wait.NeedsFirstConfirmation
 	}
 	return described
 }

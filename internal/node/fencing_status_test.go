@@ -15,7 +15,7 @@ func TestWaitNamesTheFewestValidatorsThatEndIt(t *testing.T) {
 	stakes := []uint64{30 * percent, 25 * percent, 20 * percent, 15 * percent, 6 * percent, 4 * percent}
 	set := testnet.New(testnet.Config{Stakes: stakes}).Genesis.ValidatorSet()
 	report := fencing.Report{Wait: &fencing.Wait{
-		Candidates: []types.NodeID{0, 1, 2, 3}, MarkedStandbys: []types.NodeID{3}, Absent: []types.NodeID{4, 5},
+		Candidates: []types.NodeID{0, 1, 2, 3}, HalfPairs: []types.NodeID{3}, Absent: []types.NodeID{4, 5},
 		MissingRegisteredStake: 55 * percent, CanMassRestart: true, MissingMassRestartStake: 20 * percent,
 	}}
 	expected := &apitypes.FencingWait{

@@ -51,6 +51,7 @@ const (
 	ForkDirectory    = "fork"
 	HistoryTreeFile  = "history-tree"
 	WatermarksFile   = "watermarks"
+	PartnerFile      = "partner"
 )
 
 // Config is everything that distinguishes one process.
@@ -269,7 +270,7 @@ func (r *Replica) openConsensus() error {
 	}
 	r.Consensus, err = consensus.New(r.Context, consensus.Dependencies{
 		Peers: r.Peers, Chain: r.Chain, Signer: guardedKey, Enforcer: r.Enforcer, TransportKey: r.config.TransportKey,
-		Pipeline: r.Pipeline, FS: r.config.FS, StandbysPath: r.joinPath("standbys"),
+		Pipeline: r.Pipeline, FS: r.config.FS, StandbysPath: r.joinPath("standbys"), PartnerPath: r.joinPath(PartnerFile),
 		SyncBlocks: r.Store.Sync, RequestSync: r.Syncer.Request, ObserveFinality: r.Forks.ObserveFinality,
 		GetCheckpointHeader: r.Trust.GetHeader, GetSyncedHeader: r.Syncer.GetProvenHeader, DurableHeight: r.Trust.ReadOwnHeight(),
 		IsBehindCheckpoint: r.isBehindCheckpoint, OnTurn: r.handleTurn, FetchBlock: r.Fetcher.Fetch, SignOperation: r.signOperation,

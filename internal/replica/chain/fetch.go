@@ -58,7 +58,7 @@ func NewFetcher(c *Chain, bodies *blockbody.Exchange, requestSync func(wire.Peer
 }
 
 // Fetch makes the block with hash held, with its missing unfinalized ancestors. The caller has
-// verified a permit or a certificate for it, and repeats the call for as long as it needs the block.
+// verified a permit or a certificate for it, or its key's other host has executed it. It repeats the call for as long as it needs the block.
 func (f *Fetcher) Fetch(hash types.Hash, listSources func() []wire.Peer) {
 	index := slices.IndexFunc(f.fetches, func(fetch *candidateFetch) bool { return fetch.hash == hash })
 	if index < 0 {

@@ -37,6 +37,7 @@ func (e *Engine) ConfirmIntactDisk(confirmation Confirmation, done func(error)) 
 	isRolledBack := e.isRolledBack()
 	finish := func(refusal error) {
 		if refusal == nil {
+			e.incarnation.pair.recordConfirmation()
 			e.ctx.Logger.Warn("the operator has confirmed the disk", "height", e.status.GetHeight(),
 				"rolled_back", isRolledBack, "erased_stores", confirmation.ErasedStores)
 		}
@@ -62,7 +63,7 @@ func (e *Engine) isRolledBack() bool { return e.durable.isRolledBack || e.signer
 
 func (e *Engine) checkConfirmable() error {
 	switch role := e.Peers.Role(); {
-	case role == peers.RoleActive || role == peers.RoleObserver || role == peers.RoleHalted:
+	case (role == peers.RoleActive && !e.incarnation.lacksPartner()) || role == peers.RoleObserver || role == peers.RoleHalted:
 		return fmt.Errorf("the node's state is %s, expected recovering", role)
 	case !e.isValidator():
 		return errors.New("the node's keys do not vote")

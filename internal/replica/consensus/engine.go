@@ -60,6 +60,8 @@ type Dependencies struct {
 	// FS and StandbysPath are those of recovery.Dependencies.
 	FS           vfs.FS
 	StandbysPath string
+	// PartnerPath locates the record that the key has a second host, whose address the ledger lacks.
+	PartnerPath string
 	// GetSyncedHeader returns the highest block whose finality proof sync has verified, or nil.
 	GetSyncedHeader func() *types.Header
 	// SignOperation returns the transaction of a validator's own operation. registry is the finalized one.
@@ -159,6 +161,10 @@ type Engine struct {
 	subscriptions *subscriptions
 	slots         *slotClock
 	durable       *durableState
+
+	exchange partnerExchange
+	// storingLink, unless zero, is the partner's link that the signer works on.
+	storingLink types.Link
 }
 
 // New returns an engine that continues from what the signer had stored.
@@ -188,6 +194,9 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	if err != nil {
 		return nil, err
 	}
+	if err := e.incarnation.pair.loadRecord(); err != nil {
+		return nil, err
+	}
 	ctx.HandlePayload(wire.KindProposal, e.handleProposal)
 	loop.Handle(ctx, wire.KindAnnouncement, e.handleAnnouncement)
 	loop.Handle(ctx, wire.KindShares, e.handleShares)
@@ -196,6 +205,9 @@ func New(ctx *loop.Context, dependencies Dependencies, stored signer.Stored) (*E
 	loop.Handle(ctx, wire.KindStatus, e.pending.handleStatus)
 	loop.Handle(ctx, wire.KindSubscribe, e.subscriptions.handleSubscription)
 	loop.Handle(ctx, wire.KindIncarnation, e.incarnation.handleNotice)
+	loop.Handle(ctx, wire.KindPairNotice, e.incarnation.handlePairNotice)
+	loop.Handle(ctx, wire.KindPartnerQuery, e.handlePartnerQuery)
+	loop.Handle(ctx, wire.KindPartnerApproval, e.handlePartnerApproval)
 	return e, e.openVersion4(stored.IsCurrent && !e.durable.isRolledBack, lastSignedView)
 }
 
@@ -399,6 +411,7 @@ func (e *Engine) enterProvenView() {
 		keep = append(keep, permitted.Header.Hash())
 	}
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
+	e.exchange = partnerExchange{}
 	e.pacemaker.EnterView(now, e.turn)
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsInViewWindow)
 	e.collection.enterView()

@@ -13,7 +13,7 @@ func (e *Engine) fillFencingReport(report *Report) {
 	state := &e.signerState
 	report.Fencing = fencing.Report{
 		Standing: e.findStanding(), Incarnation: types.Incarnation{ID: state.ID, IsPersistent: state.IsPersistent},
-		IsMarkedStandby: state.IsMarkedStandby, IsRolledBack: e.isRolledBack(), PersistentStake: e.tip.SumPersistentStake(),
+		LacksPartner: e.incarnation.lacksPartner(), IsRolledBack: e.isRolledBack(), PersistentStake: e.tip.SumPersistentStake(),
 	}
 	if state.StoreErr != nil {
 		report.Fencing.StoreError = state.StoreErr.Error()
@@ -103,16 +103,16 @@ func (e *Engine) describeWait(report *fencing.Report) string {
 	if !wait.CanMassRestart {
 		return reason
 	}
-	if report.RegisteredStake == 0 {
+	if wait.NeedsFirstConfirmation {
 		reason += ", or after one confirmation"
 	} else {
 		reason += ", or"
 	}
 	if wait.MissingMassRestartStake > 0 {
 		reason += fmt.Sprintf(" once a further %s is connected; largest absent: %v", formatShare(wait.MissingMassRestartStake, set), selectNamed(wait.Absent))
-		if len(wait.MarkedStandbys) > 0 {
-			reason += fmt.Sprintf("; standbys, which do not count for that: %v", selectNamed(wait.MarkedStandbys))
-		}
+	}
+	if len(wait.HalfPairs) > 0 {
+		reason += fmt.Sprintf("; pairs that need their other host or a confirmation: %v", selectNamed(wait.HalfPairs))
 	}
 	return reason
 }

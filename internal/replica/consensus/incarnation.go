@@ -24,6 +24,7 @@ type incarnation struct {
 	*core
 	durable *durableState
 	roster  *fencing.Roster
+	pair    *pairState
 	// onConnection is called for each new connection.
 	onConnection func(wire.Peer)
 	catchUp      fencing.CatchUp
@@ -35,6 +36,8 @@ type incarnation struct {
 	// notice is the own one, and sentNotice its last broadcast encoding.
 	notice     fencing.Notice
 	sentNotice []byte
+	// pairNotice is the last broadcast one, or nil if the key has never been a pair.
+	pairNotice *fencing.PairNotice
 	// request is the operation of notice.Registration, or nil. The first of the present requests had firstRequestHeight.
 	request            *types.Operation
 	firstRequestHeight uint64
@@ -55,6 +58,7 @@ type incarnation struct {
 
 func newIncarnation(shared *core, durable *durableState) *incarnation {
 	i := &incarnation{core: shared, durable: durable, roster: fencing.NewRoster(fencing.NewConnections(shared.Peers))}
+	i.pair = &pairState{core: shared, roster: i.roster}
 	i.notice.StartTime = uint64(shared.ctx.Now().UnixNano())
 	shared.Peers.Pairs.SetListener(i)
 	return i
@@ -102,6 +106,9 @@ func (c *core) getEntry(node types.NodeID) types.IncarnationID {
 
 // HandleConnection implements peers.Listener.
 func (i *incarnation) HandleConnection(peer wire.Peer) {
+	if i.pairNotice != nil {
+		i.ctx.Send(peer, wire.KindPairNotice, codec.Encode(i.pairNotice))
+	}
 	if i.sentNotice != nil {
 		i.ctx.Send(peer, wire.KindIncarnation, codec.Encode(&i.notice))
 	}
@@ -116,8 +123,14 @@ func (i *incarnation) RankInstance(peer wire.Peer, role peers.Role, isSlow bool)
 	return i.roster.Describe(peers.Instance{Peer: peer, Role: role}).GetRank(i.getEntry(peer.Node))
 }
 
+// acceptsNotice ignores the relayed notices of an instance with a working connection, whose later ones they can follow.
+func (i *incarnation) acceptsNotice(sender wire.Peer) bool {
+	isConnected := i.Peers.IsConnected(sender) && !i.Peers.Probes.IsSilent(sender.Node)
+	return sender.Node < types.FirstObserverID && !(isConnected && i.ctx.IsDispatchRelayed())
+}
+
 func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
-	if sender.Node >= types.FirstObserverID {
+	if !i.acceptsNotice(sender) {
 		return
 	}
 	i.roster.AddNotice(sender, notice)
@@ -125,6 +138,17 @@ func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
 	if i.checkPair(sender.Node); notice.IsMarkedStandby && len(notice.Registration) > 0 {
 		i.probeReplacedInstances()
 	}
+	i.handleRosterChange(sender)
+}
+
+func (i *incarnation) handlePairNotice(sender wire.Peer, notice *fencing.PairNotice) {
+	if i.acceptsNotice(sender) {
+		i.roster.AddPairNotice(sender, *notice)
+		i.handleRosterChange(sender)
+	}
+}
+
+func (i *incarnation) handleRosterChange(sender wire.Peer) {
 	i.censusExpiresAt = min(i.censusExpiresAt, i.ctx.Elapsed()+i.ctx.Tuning().Fencing.CensusLifetime)
 	if i.Peers.IsSelf(sender.Node) {
 		i.trigger.RunSoon()
@@ -192,14 +216,24 @@ func (i *incarnation) handleTip() {
 	}
 }
 
-// enterView sends the notice to the next leaders that only relays reach.
+// enterView sends the notices to the next leaders that only relays reach.
 func (i *incarnation) enterView() {
-	if i.probeReplacedInstances(); i.sentNotice == nil || i.request == nil {
-		return
+	if i.probeReplacedInstances(); i.sentNotice != nil && i.request != nil {
+		i.relayToNearLeaders(wire.KindIncarnation, &i.notice)
 	}
+	i.relayPairNotice()
+}
+
+func (i *incarnation) relayPairNotice() {
+	if i.pairNotice != nil && i.Peers.Role().CanVote() && i.tip.NextVersion().Rules().RelaysPairNotices {
+		i.relayToNearLeaders(wire.KindPairNotice, i.pairNotice)
+	}
+}
+
+func (i *incarnation) relayToNearLeaders(kind wire.Kind, notice codec.Value) {
 	for view := i.turn.View; view < i.turn.View+nearLeaderCount; view++ {
 		if leader, isReachable := i.Peers.Routes.FindReachable(i.turn.FindLeader(view)); isReachable && !i.Peers.IsConnected(leader) {
-			i.Peers.Send(leader, wire.KindIncarnation, codec.Encode(&i.notice))
+			i.Peers.Send(leader, kind, codec.Encode(notice))
 		}
 	}
 }
@@ -219,9 +253,14 @@ func (i *incarnation) changeIdentity(edit func(*signer.Fence)) {
 func (i *incarnation) describeSelf() fencing.Process {
 	self := fencing.Process{Instance: peers.Instance{Peer: i.Peers.SelfPeer(), Role: i.Peers.Role()}}
 	if i.findOwnValidator() != nil && !i.signerState.ID.IsZero() {
-		i.notice.Identity, self.Notice = i.signerState.Identity, &i.notice
+		i.notice.Identity, self.Notice, self.Pair = i.signerState.Identity, &i.notice, i.pair.buildNotice()
 	}
 	return self
+}
+
+// lacksPartner reports whether the own key is a pair that approves no mass restart at present.
+func (i *incarnation) lacksPartner() bool {
+	return i.describeSelf().LacksPartner(i.getEntry(i.Peers.SelfPeer().Node))
 }
 
 // advance returns the role that the process must take. provenHeight is that of fencing.CatchUpInput.
@@ -243,6 +282,8 @@ func (i *incarnation) advance(provenHeight uint64) peers.Role {
 		mustYield = i.compareInstances(self, provenHeight)
 		i.recordDisplacement(mustYield)
 		i.updateRequest(i.catchUp.IsDone && !mustYield && i.tip.Height >= i.requestHeight)
+		i.pair.advance()
+		i.broadcastPairNotice()
 		i.broadcastNotice()
 	}
 	switch {
@@ -266,7 +307,7 @@ func (i *incarnation) isPairedQuorum() bool {
 
 // readClaims implements fencing.CatchUpInput.ReadClaims. Without a quorum, it searches for relays.
 func (i *incarnation) readClaims() fencing.Claims {
-	var stated, ahead types.Bitmap
+	var stated, loneStandbys, ahead types.Bitmap
 	var unreachable []types.NodeID
 	height, set, now := i.status.GetHeight(), i.tip.Set, i.ctx.Elapsed()
 	for _, validator := range set.Validators() {
@@ -274,11 +315,19 @@ func (i *incarnation) readClaims() fencing.Claims {
 		case isReachable && instance.HasStated && instance.Height <= height, !isReachable && i.Peers.IsSelf(validator.Index),
 			isReachable && !instance.HasStated && i.Peers.IsSelf(validator.Index):
 			stated.Add(validator.Index)
+			if !i.Peers.IsSelf(validator.Index) && i.roster.Describe(instance).IsLoneStandby(i.getEntry(validator.Index)) {
+				loneStandbys.Add(validator.Index)
+			}
 		case isReachable && instance.Height > height+i.ctx.Tuning().Fencing.MaxLagBlocks:
 			ahead.Add(validator.Index)
 		case !isReachable && i.Peers.Coverage.IsObserved(validator.Index):
 			unreachable = append(unreachable, validator.Index)
 		}
+	}
+	// The primaries of lone standbys may have finalized later blocks, unless over a third of the stake denies that.
+	// A candidate needs no such evidence, because it becomes active only by a block or a confirmation.
+	if others := stated.Subtract(loneStandbys); i.IsRegistered() && !set.ExceedsThird(i.Peers.Coverage.EstimateStake(others)) {
+		stated = others
 	}
 	claims := fencing.Claims{
 		Stake: set.SumStake(stated), EstimatedStake: i.Peers.Coverage.EstimateStake(stated), Set: set,
@@ -375,6 +424,20 @@ func (i *incarnation) broadcastNotice() {
 		i.ctx.Send(peer, wire.KindIncarnation, encoded)
 	}
 	i.enterView()
+}
+
+// broadcastPairNotice sends a changed pair notice to all peers.
+func (i *incarnation) broadcastPairNotice() {
+	notice := i.pair.buildNotice()
+	if notice == *cmp.Or(i.pairNotice, &fencing.PairNotice{}) {
+		return
+	}
+	i.pairNotice, i.censusExpiresAt = &notice, 0
+	encoded := codec.Encode(&notice)
+	for _, peer := range i.Peers.ListConnected() {
+		i.ctx.Send(peer, wire.KindPairNotice, encoded)
+	}
+	i.relayPairNotice()
 }
 
 // isOmitted reports whether leaders keep omitting the registration of a candidate.

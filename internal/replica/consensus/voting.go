@@ -42,21 +42,25 @@ func (e *Engine) canApprove() bool {
 
 // buildApprovalFence returns the fence of an approval under terms in the current view, or nil like buildFence.
 func (e *Engine) buildApprovalFence(terms types.PermitTerms) *signer.Fence {
-	fence, proposal := e.buildFence(), e.voter.FindProposal(e.turn.View)
-	if fence == nil {
-		return nil
-	}
-	fence.Terms = terms
-	if id := e.signerState.ID; proposal != nil && proposal.Terms() == terms && slices.Contains(proposal.Content().Candidates, id) {
-		fence.Listed = id
+	fence := e.buildFence()
+	if fence != nil {
+		fence.Terms, fence.Listed = terms, e.findListedID(terms, e.signerState.ID)
 	}
 	return fence
+}
+
+// findListedID returns id if the current view's proposal has terms and lists it, and otherwise zero.
+func (e *Engine) findListedID(terms types.PermitTerms, id types.IncarnationID) types.IncarnationID {
+	if proposal := e.voter.FindProposal(e.turn.View); proposal != nil && proposal.Terms() == terms && slices.Contains(proposal.Content().Candidates, id) {
+		return id
+	}
+	return types.IncarnationID{}
 }
 
 func (e *Engine) buildVoterInput() safety.Input {
 	return safety.Input{
 		View: e.turn.View, Leader: e.turn.Leader, HighestRound: e.status.GetHighestRound(),
-		CanVote: e.Peers.Role().CanVote(), CanApprove: e.canApprove(),
+		CanVote: e.Peers.Role().CanVote(), CanApprove: e.canApprove(), AwaitsPartner: e.awaitsPartner,
 	}
 }
 
@@ -165,6 +169,9 @@ func (e *Engine) performVoterActions(actions safety.Actions) {
 	if actions.Sign != nil {
 		e.signBallot(*actions.Sign)
 	}
+	if actions.PartnerApproval != nil {
+		e.requestPartnerApproval(*actions.PartnerApproval)
+	}
 	if actions.Reply != nil {
 		e.sendReply(actions.Reply)
 	}
@@ -174,7 +181,7 @@ func (e *Engine) performVoterActions(actions safety.Actions) {
 }
 
 // assertSignable checks again what claim 1 rests on, independently of the voter.
-func (e *Engine) assertSignable(ballot safety.Ballot) {
+func (e *Engine) assertSignable(ballot safety.Request) {
 	highestRound := e.status.GetHighestRound()
 	if link := ballot.Vote; link != (types.Link{}) {
 		assert.That(e.Peers.Role().CanVote(), "vote for %v in role %d", link, e.Peers.Role())
@@ -184,13 +191,14 @@ func (e *Engine) assertSignable(ballot safety.Ballot) {
 	if link := ballot.Approval; link != (types.Link{}) {
 		assert.That(e.canApprove() && link.View() == e.turn.View, "approval of %v in view %d", link, e.turn.View)
 		assert.That(link.View().Era() == e.tip.Set.Era(), "approval of %v under the registry of era %d", link, e.tip.Set.Era())
+		assert.That(!e.awaitsPartner(link, ballot.Terms), "approval of %v without the other host of the pair", link)
 		assert.That(e.Chain.HasExecutedBlock(link.Target.Hash), "approval of %v without its block", link)
 		assert.That(!link.IsFinalizing() || highestRound >= link.Source.Round, "approval of %v without permit(J)", link)
 	}
 }
 
 func (e *Engine) signBallot(ballot safety.Request) {
-	e.assertSignable(ballot.Ballot)
+	e.assertSignable(ballot)
 	request := signer.Request{Vote: ballot.Vote, Approval: ballot.Approval, Fence: e.buildApprovalFence(ballot.Terms)}
 	if e.version4 != nil {
 		request.ApprovalFloor = e.version4.GetApprovalFloor()

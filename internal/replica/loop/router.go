@@ -42,6 +42,9 @@ func (c *Context) DispatchRelayed(origin wire.Peer, kind wire.Kind, payload []by
 	return c.Dispatch(origin, kind, payload)
 }
 
+// IsDispatchRelayed reports whether the message that is being handled has come in an envelope.
+func (c *Context) IsDispatchRelayed() bool { return c.isDispatchRelayed }
+
 // Handle registers a handler for the decoded messages of kind.
 func Handle[T any, P codec.Pointer[T]](c *Context, kind wire.Kind, handler func(wire.Peer, *T)) {
 	c.HandlePayload(kind, func(peer wire.Peer, payload []byte) error {

@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -15,6 +16,8 @@ type Instance struct {
 	Height uint64
 	// HasStated says that Role and Height have arrived, and HasAnswered that the instance has answered a probe.
 	HasStated, HasAnswered bool
+	// HeardAt is the time of its last presence.
+	HeardAt time.Duration
 }
 
 // Listener takes part in the choice among a key's instances (rule 14).
@@ -50,7 +53,7 @@ func (p *Pairs) SortInstances(node types.NodeID) {
 
 func (p *Pairs) describeInstance(source *Record) Instance {
 	return Instance{
-		Peer: source.Peer, Role: source.Role, Height: source.height,
+		Peer: source.Peer, Role: source.Role, Height: source.height, HeardAt: source.HeardAt,
 		HasStated: source.HeardAt != 0, HasAnswered: source.ConfirmedAt != 0,
 	}
 }

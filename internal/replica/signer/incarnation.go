@@ -36,11 +36,10 @@ func (i *Identity) IsRegistered(entry types.IncarnationID) bool {
 	return !i.ID.IsZero() && (i.ID == entry || slices.Contains(i.ConfirmedEntries, entry))
 }
 
-// MayApprove applies rules 13 and 14 to an approval under fence.
+// MayApprove applies rule 13 to an approval under fence.
 func (i *Identity) MayApprove(fence *Fence) bool {
-	isExcluded := i.IsMarkedStandby && fence.Terms.Kind == types.PermitMassRestart
 	isListed := fence.Terms.Kind != types.PermitOrdinary && !i.ID.IsZero() && fence.Listed == i.ID
-	return i.IsRegistered(fence.Entry) || (isListed && !isExcluded)
+	return i.IsRegistered(fence.Entry) || isListed
 }
 
 // Fence is the part of a Request under Rules.HasIncarnations.

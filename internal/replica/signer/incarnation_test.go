@@ -200,9 +200,8 @@ func TestCandidateApprovesOnlyAListThatHasIt(t *testing.T) {
 		{types.PermitMajority, types.IncarnationID{}, false, false},
 		{types.PermitMajority, entry, false, false},
 		{types.PermitMassRestart, id, false, true},
-		{types.PermitMassRestart, id, true, false},
+		{types.PermitMassRestart, id, true, true},
 		{types.PermitMajority, id, false, true},
-		{types.PermitMassRestart, id, false, false},
 	} {
 		round += 2
 		fence := &Fence{Entry: entry, Terms: types.PermitTerms{Kind: test.kind}, Listed: test.listed, MarksStandby: test.marksStandby}

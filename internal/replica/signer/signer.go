@@ -103,6 +103,8 @@ type Request struct {
 	Vote          types.Link
 	Approval      types.Link
 	Timeout       types.View
+	// WithholdsApproval stores Approval without a signature, for the other host of a pair (rule 14).
+	WithholdsApproval bool
 	// EndsRecovery means that ApprovalFloor is the result of rule 13, and replaces
 	// the stored floor even if it is lower.
 	EndsRecovery bool
@@ -114,6 +116,8 @@ type Request struct {
 // watermark forbids.
 type Response struct {
 	Vote, Approval, Timeout *bls.Share
+	// IsApproved says that the watermark has the requested approval, also under Request.WithholdsApproval.
+	IsApproved bool
 	// IsCandidate says in which domain Approval is signed.
 	IsCandidate bool
 	State       State
@@ -171,10 +175,10 @@ func (s *Signer) Sign(request Request) (Response, error) {
 	}
 	return Response{
 		Vote:     signIf(canVote, request.Vote.VoteMessage),
-		Approval: signIf(canApprove, buildApproval),
+		Approval: signIf(canApprove && !request.WithholdsApproval, buildApproval),
 		Timeout:  signIf(request.Timeout != 0, request.Timeout.TimeoutMessage),
 
-		IsCandidate: isCandidate, State: s.buildState(), Refusal: refusal,
+		IsApproved: canApprove, IsCandidate: isCandidate, State: s.buildState(), Refusal: refusal,
 	}, nil
 }
 

@@ -92,6 +92,9 @@ const (
 	KindIncarnation
 	KindAttestationRequest
 	KindAttestationResponse
+	KindPairNotice
+	KindPartnerQuery
+	KindPartnerApproval
 	KindCount
 )
 
@@ -119,6 +122,10 @@ var kinds = [KindCount]struct {
 
 	KindAttestationRequest:  {"attestation_request", PriorityBlock, maxProofBytes},
 	KindAttestationResponse: {"attestation_response", PriorityConsensus, maxControlBytes},
+
+	KindPairNotice:      {"pair_notice", PriorityConsensus, maxControlBytes},
+	KindPartnerQuery:    {"partner_query", PriorityConsensus, maxProofBytes},
+	KindPartnerApproval: {"partner_approval", PriorityConsensus, maxControlBytes},
 
 	KindPresence:          {"presence", PriorityConsensus, maxControlBytes},
 	KindProposal:          {"proposal", PriorityConsensus, maxProofBytes},
@@ -180,7 +187,8 @@ func (k Kind) IsValid() bool { return k > 0 && k < KindCount }
 // IsRelayable reports whether an envelope may carry the kind. Rule 14 needs the
 // connection itself, and neither blocks nor other envelopes fit.
 func (k Kind) IsRelayable() bool {
-	return k.IsValid() && k != KindDuplicate && k.MaxBytes() <= maxSegmentBytes
+	needsConnection := k == KindDuplicate || k == KindPartnerQuery || k == KindPartnerApproval
+	return k.IsValid() && !needsConnection && k.MaxBytes() <= maxSegmentBytes
 }
 
 // IsRelayedRequest reports whether requests of the kind and their responses use relays. Any other data

@@ -45,6 +45,13 @@ func (a *adversary) buildNotice() []byte {
 	return codec.Encode(notice)
 }
 
+// buildPartnerApproval names a link of the present view, from the tip to a block that does not exist.
+func (a *adversary) buildPartnerApproval() *protocol.PartnerApproval {
+	link := a.replica.Chain.Finality().NextLink(a.turn.View)
+	link.Target.Hash[0]++
+	return &protocol.PartnerApproval{Link: link, Terms: types.PermitTerms{Kind: types.PermitMassRestart}}
+}
+
 // varyTerms draws the kind and the candidate list of proposal, which must then be signed again.
 func (a *adversary) varyTerms(proposal *protocol.Proposal) {
 	c := a.cluster

@@ -68,6 +68,13 @@ func (a *adversary) buildPayload(kind wire.Kind) []byte {
 			ID: types.IncarnationID{byte(a.random.Uint32())}, IsMarkedStandby: a.random.IntN(2) == 0,
 		}
 		return codec.Encode(&fencing.Notice{Identity: identity, IsImpaired: a.random.IntN(2) == 0})
+	case wire.KindPairNotice:
+		return codec.Encode(&fencing.PairNotice{NeedsPartner: a.random.IntN(2) == 0, Partner: a.drawIncarnation()})
+	case wire.KindPartnerApproval:
+		return codec.Encode(a.buildPartnerApproval())
+	case wire.KindPartnerQuery:
+		status := protocol.Status{Finality: protocol.Proof{Justification: *a.replica.Chain.Finality()}}
+		return codec.Encode(&protocol.PartnerQuery{PartnerApproval: *a.buildPartnerApproval(), Listed: a.drawIncarnation(), Status: status})
 	case wire.KindForkSuspicion:
 		return encodeFields(a.random.IntN(2) == 0)
 	case wire.KindHandover:

@@ -6,7 +6,6 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 func TestLaunchNeedsOneConfirmation(t *testing.T) {
@@ -178,10 +177,6 @@ func TestWhollyRestoredSetResumesAfterAnAcceptedRollback(t *testing.T) {
 
 // A relay delays the notice that a candidate sent before its confirmation. Leaders must still count it as registered.
 func TestLateRelayedNoticeDoesNotHideAConfirmation(t *testing.T) {
-	knownissue.ExpectFailure(t, "A late relayed message can hide a confirmation.", "counts a registered stake", checkLateRelayedNotice)
-}
-
-func checkLateRelayedNotice(t *testing.T) {
 	s := startScript(t, Config{Stakes: []uint64{30, 40, 30}})
 	s.allowRequiredWaits()
 	leader, confirmed := s.Hosts[1], s.Hosts[2]

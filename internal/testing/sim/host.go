@@ -118,6 +118,11 @@ func (h *Host) isPaired() bool {
 	return slices.ContainsFunc(h.cluster.Hosts, func(other *Host) bool { return other != h && other.Node == h.Node })
 }
 
+// listPartners returns the other hosts of the key.
+func (h *Host) listPartners() []*Host {
+	return h.cluster.listHosts(func(other *Host) bool { return other != h && other.Node == h.Node })
+}
+
 // Replica returns the replica of a running host.
 func (h *Host) Replica() *replica.Replica { return h.process.replica }
 

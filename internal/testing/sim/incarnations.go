@@ -146,7 +146,5 @@ func (c *Cluster) checkApproval(h *Host, signed subject, identity signer.Identit
 	case signed.terms.Kind == types.PermitOrdinary || (isListKnown && !slices.Contains(list, identity.ID)):
 		c.reportViolation(PropertyFence, "%v approved %v as a candidate, and the list lacks %v", h, signed.link,
 			identity.ID)
-	case signed.terms.Kind == types.PermitMassRestart && identity.IsMarkedStandby:
-		c.reportViolation(PropertyFence, "%v approved the mass restart %v as a standby", h, signed.link)
 	}
 }

@@ -71,6 +71,12 @@ func (m *livenessMonitor) findTargetStart(target time.Duration) time.Duration {
 func (m *livenessMonitor) resetConnectivity(h *Host) {
 	if h.IsRunning() {
 		clear(h.process.linkedAt)
+		clear(h.process.partnerLinkedAt)
+	}
+	for _, other := range h.listPartners() {
+		if other.IsRunning() {
+			delete(other.process.partnerLinkedAt, h)
+		}
 	}
 	if !h.isPassiveInstance() {
 		maps.DeleteFunc(m.connectedAt, func(pair [2]types.NodeID, _ time.Duration) bool {
@@ -165,6 +171,11 @@ func (c *Cluster) updateConnectivity() {
 			}
 		}
 		updateStartTimes(h.process.linkedAt, isLinked, m.clock)
+		isPartnerLinked := map[*Host]bool{}
+		for _, other := range h.listPartners() {
+			isPartnerLinked[other] = h.isHealthy() && other.isHealthy() && h.isLinkedTo(other) && other.isLinkedTo(h)
+		}
+		updateStartTimes(h.process.partnerLinkedAt, isPartnerLinked, m.clock)
 	}
 	if len(c.dropRules) > 0 {
 		clear(isConnected)

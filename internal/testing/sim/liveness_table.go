@@ -34,21 +34,31 @@ func (c *Cluster) canPermit(set *types.ValidatorSet, nodes types.Bitmap, since t
 		return false
 	}
 	entries := c.incarnations.entries[set.Era()]
-	var registered, unmarked, signers types.Bitmap
+	var registered, restarting, signers types.Bitmap
 	isSigner := func(h *Host) bool { return nodes.Has(h.Node) && h.IsRunning() && h.incarnationAt <= since }
 	for _, h := range c.listHosts(isSigner) {
 		if h.isRegisteredSince(entries, since) {
 			registered.Add(h.Node)
 		}
-		if signers.Add(h.Node); registered.Has(h.Node) || h.markedUntil <= since {
-			unmarked.Add(h.Node)
+		if signers.Add(h.Node); h.canMassRestartSince(since) {
+			restarting.Add(h.Node)
 		}
 	}
 	if entries == nil {
 		return set.ExceedsThird(set.SumStake(registered))
 	}
 	return c.meetsThresholds(set, types.PermitMajority, registered, signers) ||
-		c.meetsThresholds(set, types.PermitMassRestart, registered, unmarked)
+		c.meetsThresholds(set, types.PermitMassRestart, registered.Intersect(restarting), restarting)
+}
+
+// canMassRestartSince applies rule 14 to a running host. Any key with a second host may be known as a pair.
+func (h *Host) canMassRestartSince(since time.Duration) bool {
+	validator := h.cluster.Registry().FindValidator(h.Node)
+	mayBePaired := h.isPaired() || h.markedUntil > since || (validator != nil && len(validator.Addresses) > 1)
+	for other, linkedAt := range h.process.partnerLinkedAt {
+		mayBePaired = mayBePaired && (linkedAt >= since || other.incarnationAt > since)
+	}
+	return !mayBePaired || h.hasConfirmationAttemptsSince(since)
 }
 
 // isRegisteredSince reports whether a running host counts as registered under entries, which is nil in version 4.

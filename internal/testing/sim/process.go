@@ -60,6 +60,8 @@ type process struct {
 	confirmedAt    time.Duration
 	// linkedAt has the keys whose voting instances the process is connected to, while it and they are healthy.
 	linkedAt map[types.NodeID]time.Duration
+	// partnerLinkedAt is the same for the other hosts of the own key.
+	partnerLinkedAt map[*Host]time.Duration
 	// adversary is nil unless the key is Byzantine.
 	adversary *adversary
 
@@ -72,7 +74,7 @@ func newProcess(h *Host) *process {
 	p := &process{
 		cluster: c, host: h, peer: wire.Peer{Node: h.Node, Instance: c.random.Uint64()},
 		random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), startedAt: c.Elapsed(), caughtUpAt: c.liveness.clock,
-		linkedAt: map[types.NodeID]time.Duration{}, startHeight: c.Height(),
+		linkedAt: map[types.NodeID]time.Duration{}, partnerLinkedAt: map[*Host]time.Duration{}, startHeight: c.Height(),
 	}
 	p.scheme = newMeteredScheme(c.Scheme)
 	if h.isByzantine() {

@@ -10,12 +10,15 @@ import (
 
 // Census has the validators of an era that are expected to approve.
 type Census struct {
-	thresholds             types.PermitThresholds
-	registered, candidates types.Bitmap
-	// marked are those of candidates that sign no mass-restart permit.
-	marked                                       types.Bitmap
-	registeredStake, candidateStake, markedStake uint64
-	// List has the incarnations of the candidates, and of those that may become one before they get a proposal.
+	thresholds                      types.PermitThresholds
+	registered, candidates          types.Bitmap
+	registeredStake, candidateStake uint64
+	// halfPairs are those of both that approve no mass restart, because they lack their partners.
+	halfPairs                                       types.Bitmap
+	halfPairRegisteredStake, halfPairCandidateStake uint64
+	// hasPairs says that one of them may need its partner.
+	hasPairs bool
+	// List has the incarnations of the candidates, of those that may become one before they get a proposal, and of all partners.
 	List protocol.CandidateList
 }
 
@@ -27,24 +30,41 @@ func (r *Roster) TakeCensus(registry *ledger.Registry, self Process) *Census {
 		if !isReachable {
 			continue
 		}
-		isRegistered := process.isRegistered(registry.Validators[validator.Index].Incarnation.ID)
+		listed := &registry.Validators[validator.Index]
+		isRegistered := process.isRegistered(listed.Incarnation.ID)
 		if !isRegistered && process.Notice != nil {
 			c.List = append(c.List, process.Notice.ID)
 		}
+		if !process.Pair.Partner.IsZero() {
+			c.List = append(c.List, process.Pair.Partner)
+		}
 		switch {
-		case !process.Role.CanVote():
+		case !process.Role.CanVote() || (!isRegistered && process.Notice == nil):
+			continue
 		case isRegistered:
 			c.registered.Add(validator.Index)
 			c.registeredStake += validator.Stake
-		case process.Notice != nil:
+		default:
 			c.candidates.Add(validator.Index)
-			if c.candidateStake += validator.Stake; process.Notice.IsMarkedStandby {
-				c.marked.Add(validator.Index)
-				c.markedStake += validator.Stake
-			}
+			c.candidateStake += validator.Stake
 		}
+		if process.LacksPartner(listed.Incarnation.ID) {
+			c.halfPairs.Add(validator.Index)
+		}
+		c.hasPairs = c.hasPairs || process.Pair.NeedsPartner || len(listed.Addresses) > 1 || c.halfPairs.Has(validator.Index)
 	}
+	c.sumHalfPairs(registry.Set.SumStake)
 	return c
+}
+
+func (c *Census) sumHalfPairs(sumStake func(types.Bitmap) uint64) {
+	c.halfPairRegisteredStake = min(sumStake(c.halfPairs.Intersect(c.registered)), c.registeredStake)
+	c.halfPairCandidateStake = min(sumStake(c.halfPairs.Intersect(c.candidates)), c.candidateStake)
+}
+
+// getMassRestartStakes returns the parts of the counted stakes that approve a mass restart.
+func (c *Census) getMassRestartStakes() (registeredStake, candidateStake uint64) {
+	return c.registeredStake - c.halfPairRegisteredStake, c.candidateStake - c.halfPairCandidateStake
 }
 
 // Estimator extends what a process has found to the validators that it does not observe. See peers.Table.
@@ -58,7 +78,7 @@ func (c *Census) Extrapolate(estimator Estimator) *Census {
 	estimate := *c
 	estimate.registeredStake = estimator.EstimateVotingStake(c.registered)
 	estimate.candidateStake = min(estimator.EstimateStake(c.candidates), c.thresholds.Set.TotalStake()-estimate.registeredStake)
-	estimate.markedStake = min(estimator.EstimateStake(c.marked), estimate.candidateStake)
+	estimate.sumHalfPairs(estimator.EstimateStake)
 	return &estimate
 }
 
@@ -68,7 +88,7 @@ func (c *Census) HasCandidates() bool { return c.candidateStake > 0 }
 // CanComplete reports whether the counted validators meet the thresholds of kind.
 func (c *Census) CanComplete(kind types.PermitKind) bool {
 	if kind == types.PermitMassRestart {
-		return c.thresholds.IsMassRestart(c.registeredStake, c.candidateStake-c.markedStake)
+		return c.thresholds.IsMassRestart(c.getMassRestartStakes())
 	}
 	return c.thresholds.IsPermit(kind, c.registeredStake, c.candidateStake)
 }
@@ -95,9 +115,9 @@ func (c *Census) ChooseKind(view types.View, failedViewCount int) (kind types.Pe
 		return types.PermitOrdinary, true
 	case !c.CanComplete(types.PermitMassRestart):
 		return types.PermitMajority, c.CanComplete(types.PermitMajority)
-	// A mass restart is also complete with the thresholds of a majority permit, but marked standbys do not sign it.
+	// A mass restart is also complete with the thresholds of a majority permit, but a pair may fail to sign it.
 	case c.CanComplete(types.PermitMajority) &&
-		(failedViewCount < failedViewsBeforeMassRestart || (c.markedStake > 0 && view%2 == 0) || !c.canMassRestartHelp()):
+		(failedViewCount < failedViewsBeforeMassRestart || (c.hasPairs && view%2 == 0) || !c.canMassRestartHelp()):
 		return types.PermitMajority, true
 	}
 	return types.PermitMassRestart, true
@@ -105,7 +125,8 @@ func (c *Census) ChooseKind(view types.View, failedViewCount int) (kind types.Pe
 
 // canMassRestartHelp reports whether silent validators can fail a majority permit, and not a mass restart.
 func (c *Census) canMassRestartHelp() bool {
-	spareStake := c.registeredStake + c.candidateStake - c.markedStake - c.thresholds.GetMassRestartStake()
+	registeredStake, candidateStake := c.getMassRestartStakes()
+	spareStake := registeredStake + candidateStake - c.thresholds.GetMassRestartStake()
 	return c.registeredStake < c.thresholds.GetMajorityStake()+spareStake
 }
 
@@ -121,11 +142,12 @@ func (c *Census) FillReport(report *Report, byStake []types.NodeID) {
 	}
 	report.Wait = &Wait{
 		Absent:     selectNodes(c.thresholds.Set.Indexes().Subtract(c.registered.Union(c.candidates))),
-		Candidates: selectNodes(c.candidates), MarkedStandbys: selectNodes(c.marked),
+		Candidates: selectNodes(c.candidates), HalfPairs: selectNodes(c.halfPairs),
 		MissingRegisteredStake: c.thresholds.GetMajorityStake() - c.registeredStake,
 		CanMassRestart:         c.thresholds.MassRestartPercent > 0,
 	}
-	if required := c.thresholds.GetMassRestartStake(); required > stake-c.markedStake {
-		report.Wait.MissingMassRestartStake = required - (stake - c.markedStake)
-	}
+	registeredStake, candidateStake := c.getMassRestartStakes()
+	required := c.thresholds.GetMassRestartStake()
+	report.Wait.MissingMassRestartStake = required - min(required, registeredStake+candidateStake)
+	report.Wait.NeedsFirstConfirmation = c.registeredStake == 0 || (registeredStake == 0 && report.Wait.MissingMassRestartStake == 0)
 }

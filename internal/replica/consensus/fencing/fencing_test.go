@@ -110,7 +110,7 @@ func TestWaitNamesBothRemedies(t *testing.T) {
 	var report Report
 	takeCensus(40, 30, 20, 10).FillReport(&report, []types.NodeID{0, 1, 2, 3})
 	expected := &Wait{
-		Absent: []types.NodeID{3}, Candidates: []types.NodeID{1, 2}, MarkedStandbys: []types.NodeID{2},
+		Absent: []types.NodeID{3}, Candidates: []types.NodeID{1, 2}, HalfPairs: []types.NodeID{2},
 		MissingRegisteredStake: 11, CanMassRestart: true, MissingMassRestartStake: 25,
 	}
 	if !reflect.DeepEqual(report.Wait, expected) {

@@ -30,6 +30,20 @@ func (n *Notice) Code(c *codec.Coder) {
 	c.Bytes(&n.Registration, maxRegistrationBytes)
 }
 
+// PairNotice is what a host of a pair tells its peers. The zero value is that of a single host. Like a Notice, it is not signed.
+type PairNotice struct {
+	// NeedsPartner says that the instance approves a mass restart only with its key's other host.
+	NeedsPartner bool
+	// Partner is the incarnation of that host, or zero while the instance does not reach it.
+	Partner types.IncarnationID
+}
+
+// Code defines the binary layout.
+func (n *PairNotice) Code(c *codec.Coder) {
+	c.Bool(&n.NeedsPartner)
+	n.Partner.Code(c)
+}
+
 // hasValidRegistration reports whether a child of parent can include the Registration, which must be that of node.
 func (n *Notice) hasValidRegistration(node types.NodeID, genesisHash types.Hash, parent *ledger.Registry) bool {
 	raw, rest, err := types.ParseRawTransaction(n.Registration)

@@ -25,8 +25,8 @@ type Report struct {
 	Incarnation types.Incarnation
 	// StoreError is the last failure of the configured persistent store while the process runs without it, or "".
 	StoreError string
-	// IsMarkedStandby says that the process signs no mass-restart permit until it is registered or confirmed.
-	IsMarkedStandby bool
+	// LacksPartner says that the key is a pair, and that the process approves no mass restart until it reaches the other host.
+	LacksPartner bool
 	// IsRolledBack says that the disk is known to lack blocks or signatures that it had stored.
 	IsRolledBack bool
 
@@ -48,9 +48,9 @@ type Wait struct {
 	// MissingRegisteredStake must be confirmed, or return with its registered incarnation, for a majority permit.
 	MissingRegisteredStake uint64
 	// CanMassRestart is false if governance has disabled mass restarts. Otherwise such a permit lacks
-	// MissingMassRestartStake from Absent or from marked standbys, and one confirmation if Report.RegisteredStake is 0.
-	CanMassRestart          bool
-	MissingMassRestartStake uint64
-	// MarkedStandbys are those of Candidates that do not count for a mass restart.
-	MarkedStandbys []types.NodeID
+	// MissingMassRestartStake from Absent or from HalfPairs, and a registered signer if NeedsFirstConfirmation.
+	CanMassRestart, NeedsFirstConfirmation bool
+	MissingMassRestartStake                uint64
+	// HalfPairs are connected, and count for a mass restart once their other host returns or their operator confirms.
+	HalfPairs []types.NodeID
 }

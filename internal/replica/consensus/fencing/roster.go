@@ -23,10 +23,22 @@ func NewConnections(table *peers.Table) Connections {
 	}{table, table.Pairs}
 }
 
-// Process is an instance with its last notice, which is nil until one has arrived.
+// Process is an instance with its last notices. Notice is nil until one has arrived.
 type Process struct {
 	peers.Instance
 	Notice *Notice
+	Pair   PairNotice
+}
+
+// IsLoneStandby reports whether the process is a marked standby without its partner, which may have later blocks.
+// Its key has entry in the registry.
+func (p Process) IsLoneStandby(entry types.IncarnationID) bool {
+	return p.Notice != nil && p.Notice.IsMarkedStandby && !p.isRegistered(entry) && p.Pair.Partner.IsZero()
+}
+
+// LacksPartner reports whether the process approves no mass restart, because it does not reach its key's other host.
+func (p Process) LacksPartner(entry types.IncarnationID) bool {
+	return (p.Pair.NeedsPartner && p.Pair.Partner.IsZero()) || p.IsLoneStandby(entry)
 }
 
 // The ranks of rule 14, the preferred one first.
@@ -65,7 +77,9 @@ func (p Process) GetRank(entry types.IncarnationID) int {
 
 type receivedNotice struct {
 	sender wire.Peer
+	// notice is nil if only a pair notice has arrived.
 	notice *Notice
+	pair   PairNotice
 }
 
 // Roster has the notices of the other instances.
@@ -81,17 +95,27 @@ func NewRoster(connections Connections) *Roster {
 
 // AddNotice also forgets the other instances of the sender's key that are not connected.
 func (r *Roster) AddNotice(sender wire.Peer, notice *Notice) {
-	kept := slices.DeleteFunc(r.notices[sender.Node], func(other receivedNotice) bool {
-		return other.sender == sender || !r.connections.IsConnected(other.sender)
-	})
-	r.notices[sender.Node] = append(kept, receivedNotice{sender, notice})
+	r.replaceNotices(receivedNotice{sender, notice, r.Describe(peers.Instance{Peer: sender}).Pair})
 }
 
-// Describe adds the notice of instance.
+// AddPairNotice is like AddNotice.
+func (r *Roster) AddPairNotice(sender wire.Peer, pair PairNotice) {
+	r.replaceNotices(receivedNotice{sender, r.Describe(peers.Instance{Peer: sender}).Notice, pair})
+}
+
+func (r *Roster) replaceNotices(received receivedNotice) {
+	node := received.sender.Node
+	kept := slices.DeleteFunc(r.notices[node], func(other receivedNotice) bool {
+		return other.sender == received.sender || !r.connections.IsConnected(other.sender)
+	})
+	r.notices[node] = append(kept, received)
+}
+
+// Describe adds the notices of instance.
 func (r *Roster) Describe(instance peers.Instance) Process {
 	for _, received := range r.notices[instance.Peer.Node] {
 		if received.sender == instance.Peer {
-			return Process{instance, received.notice}
+			return Process{instance, received.notice, received.pair}
 		}
 	}
 	return Process{Instance: instance}
@@ -123,7 +147,7 @@ func (r *Roster) hasImpairedInstance(node types.NodeID) bool {
 // hasNotice reports whether matches holds for the notice of a connected instance of node.
 func (r *Roster) hasNotice(node types.NodeID, matches func(*Notice) bool) bool {
 	return slices.ContainsFunc(r.notices[node], func(received receivedNotice) bool {
-		return matches(received.notice) && r.connections.IsConnected(received.sender)
+		return received.notice != nil && matches(received.notice) && r.connections.IsConnected(received.sender)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"marlowe.example/marrow/internal/base/assert"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/verified"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
@@ -20,6 +21,16 @@ type Input struct {
 	CanVote, CanApprove bool
 	// HighestRound is the highest target round of any known certificate or permit(J).
 	HighestRound uint64
+	// AwaitsPartner, unless nil, reports whether an approval still needs that of the pair's other host (rule 14).
+	AwaitsPartner func(link types.Link, terms types.PermitTerms) bool
+}
+
+// findPartnerApproval returns what the approval of link under terms waits for, or nil.
+func (in Input) findPartnerApproval(link types.Link, terms types.PermitTerms) *protocol.PartnerApproval {
+	if in.AwaitsPartner == nil || !in.AwaitsPartner(link, terms) {
+		return nil
+	}
+	return &protocol.PartnerApproval{Link: link, Terms: terms}
 }
 
 // IsSuperseded reports whether a later view than that of the permitted link has a permit.
@@ -50,6 +61,8 @@ type Actions struct {
 	Sign *Request
 	// Reply, unless nil, is sent.
 	Reply *Reply
+	// PartnerApproval, unless nil, is needed from the other host of the pair. Advance returns it until that has answered.
+	PartnerApproval *protocol.PartnerApproval
 	// Refusal, unless empty, is why the current view's proposal gets no approval.
 	Refusal string
 	// IsApprovalSkipped says that Sign has a vote for the current view's J, which was not approved.
@@ -71,7 +84,7 @@ type proposalState struct {
 type Voter struct {
 	proposals map[types.View]*proposalState
 	ballots   map[Ballot]*ballotState
-	// earlyPermit, unless nil, is the latest permit(J) that arrived in its own view while CanApprove was false.
+	// earlyPermit, unless nil, is the latest permit(J) that arrived in its own view while F could not be approved.
 	earlyPermit *permitRequest
 }
 
@@ -124,13 +137,17 @@ func (v *Voter) HandleSource(view types.View, source *verified.Proof) {
 	}
 }
 
-// Advance approves J once rule 2 allows it, and F if a recovery has ended since the vote for J.
+// Advance approves J once rule 2 allows it, and F if a recovery has ended or the partner has answered since the vote for J.
 func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 	// The leader does not ask again, because it has the vote.
 	if early := v.earlyPermit; early != nil && in.CanApprove {
 		v.earlyPermit = nil
-		link := early.proof.Content().Permit.Link
-		if link.View() == in.View && in.HighestRound >= link.Target.Round && blocks.HasExecutedBlock(link.Target.Hash) {
+		permit := early.proof.Content().Permit
+		if link := permit.Link; link.View() == in.View && in.HighestRound >= link.Target.Round && blocks.HasExecutedBlock(link.Target.Hash) {
+			if awaited := in.findPartnerApproval(types.NewFinalizingLink(link.Target), permit.Terms); awaited != nil {
+				v.earlyPermit = early
+				return Actions{PartnerApproval: awaited}
+			}
 			return v.HandlePermit(in, early.sender, early.proof)
 		}
 	}
@@ -157,13 +174,16 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 	}
 	requesters := state.requesters
 	state.requesters = nil
-	switch {
+	switch awaited := in.findPartnerApproval(link, state.Terms()); {
 	case in.HighestRound >= link.Target.Round:
 		return Actions{} // The permit exists already.
 	case isNewBlock && !blocks.HasDueEvidence(link.Target.Hash):
 		return Actions{Refusal: "the block omits evidence"}
 	case repeatsID:
 		return Actions{Refusal: "the block repeats an ID that has an outcome"}
+	case awaited != nil:
+		state.requesters = requesters
+		return Actions{PartnerApproval: awaited}
 	default:
 		return v.requestBallot(in, Request{Ballot{Approval: link}, state.Terms()}, requesters...)
 	}
@@ -172,18 +192,18 @@ func (v *Voter) Advance(in Input, blocks Blocks) Actions {
 // HandlePermit applies rules 3 and 4. The caller has added proof to its status, and so
 // has executed the block. For F, the same proof has certificate(J).
 func (v *Voter) HandlePermit(in Input, sender wire.Peer, proof *verified.Proof) Actions {
-	link := proof.Content().Permit.Link
+	link, terms := proof.Content().Permit.Link, proof.Content().Permit.Terms
 	assert.That(in.HighestRound >= link.View().Round(), "the status with round %d lacks the permit of %v", in.HighestRound, link)
 	if !in.CanVote || IsSuperseded(link, in.HighestRound) {
 		return Actions{}
 	}
 	ballot, isCurrentJ := Ballot{Vote: link}, !link.IsFinalizing() && link.View() == in.View
-	if isCurrentJ && in.CanApprove {
+	if isCurrentJ && in.CanApprove && in.findPartnerApproval(types.NewFinalizingLink(link.Target), terms) == nil {
 		ballot.Approval = types.NewFinalizingLink(link.Target)
 	} else if isCurrentJ {
 		v.earlyPermit = &permitRequest{sender: sender, proof: proof}
 	}
-	actions := v.requestBallot(in, Request{ballot, proof.Content().Permit.Terms}, sender)
+	actions := v.requestBallot(in, Request{ballot, terms}, sender)
 	actions.IsApprovalSkipped = isCurrentJ && actions.Sign != nil && !v.hasApproved(link)
 	return actions
 }
