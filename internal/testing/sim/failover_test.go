@@ -15,8 +15,7 @@ import (
 // registerSecondHost gives node a second address, and returns a host that has not started.
 func (s *Script) registerSecondHost(node types.NodeID) *Host {
 	s.t.Helper()
-	addresses := []string{fmt.Sprintf("a%d.example:7601", node), fmt.Sprintf("b%d.example:7601", node)}
-	s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationUpdateAddresses, Node: node, Addresses: addresses})
+	addresses := s.submitSecondAddress(node)
 	s.WaitWithin(stepTimeout, "second address", func() bool { return slices.Equal(s.Registry().Validators[node].Addresses, addresses) })
 	return s.AddHost(node)
 }

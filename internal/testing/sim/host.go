@@ -41,6 +41,8 @@ type Host struct {
 	// process is nil while the host is stopped.
 	process   *process
 	isPowered bool
+	// isDisabled makes Start do nothing.
+	isDisabled bool
 	// cutCounts has the number of partitions that block the path to each host.
 	cutCounts map[*Host]int
 	crash     *plannedCrash
@@ -60,6 +62,8 @@ type Host struct {
 	mayLoseIncarnation              bool
 	// markedUntil is when the incarnation was last marked as a standby's, on that clock.
 	markedUntil time.Duration
+	// signedEraCount is one above the era of the last vote or approval, or zero.
+	signedEraCount uint64
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
 	// finalizedHashes has the tips since then.
@@ -137,9 +141,9 @@ func (h *Host) Height() uint64 { return h.Replica().Chain.Finality().Header.Heig
 // View returns the current view of a running host.
 func (h *Host) View() types.View { return h.process.turn.View }
 
-// Start starts a process, unless one is running.
+// Start starts a process, unless one is running or the host is disabled.
 func (h *Host) Start() {
-	if !h.IsRunning() {
+	if !h.IsRunning() && !h.isDisabled {
 		h.cluster.recordEvent("start", h)
 		h.cluster.liveness.resetConnectivity(h)
 		h.isPowered, h.process = true, newProcess(h)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/replica/consensus"
@@ -36,6 +37,7 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 		}
 		c.incarnations.confirmedAt[h.incarnation], p.confirmedEntry = c.Elapsed(), new(entries[h.Node])
 	}
+	p.confirmedEra = p.turn.View.Era()
 	p.recordConfirmationAttempt()
 	return true
 }
@@ -64,7 +66,19 @@ func (p *process) submitConfirmation(confirmation consensus.Confirmation, isTrue
 
 // canBeConfirmed reports whether the operator's statement is true: the disk has
 // everything that its key has signed, and no other host of the key can resume.
-func (h *Host) canBeConfirmed() bool { return !h.isRolledBack && !h.isPaired() }
+func (h *Host) canBeConfirmed() bool {
+	hasRunElsewhere := func(other *Host) bool {
+		return other.signedEraCount > 0 && (!h.IsRunning() || other.signedEraCount > h.View().Era())
+	}
+	return !h.isRolledBack && !slices.ContainsFunc(h.listPartners(), func(other *Host) bool {
+		return !other.isDisabled || hasRunElsewhere(other)
+	})
+}
+
+// hasConfirmedEra reports whether the running process has accepted a confirmation in era.
+func (h *Host) hasConfirmedEra(era uint64) bool {
+	return h.process.confirmedEntry != nil && h.process.confirmedEra == era
+}
 
 // canAttemptConfirmation adds the runbook's conditions that the process uses its digest store, and shows no rollback.
 func (h *Host) canAttemptConfirmation() bool {

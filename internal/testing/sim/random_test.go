@@ -53,6 +53,7 @@ func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	testName := map[Mode]string{
 		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
 		ModeSparse: "TestRandomSparseFaults", ModeSparseBeyond: "TestRandomSparseForks", ModeOpenPayments: "TestRandomOpenPayments",
+		ModeFailovers: "TestRandomFailovers",
 	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
@@ -121,6 +122,11 @@ func TestRandomOpenPayments(t *testing.T) {
 		"queued_transfer_canceled", "queued_transfer_timed_out", "gridlock_settlement", "restore", "snapshot_sync")
 }
 
+func TestRandomFailovers(t *testing.T) {
+	runSeeds(t, ModeFailovers, 48, "former_primaries", "lost_site", "restore_beside_former_store", "disk_confirmed",
+		"permit_mass_restart", "required_wait")
+}
+
 func TestRandomSparseFaults(t *testing.T) { runSeeds(t, ModeSparse, 6, "cut") }
 
 func TestRandomSparseForks(t *testing.T) { runSeeds(t, ModeSparseBeyond, 3, "fork") }
@@ -140,7 +146,7 @@ func TestObserverBackfillsBetweenReplays(t *testing.T) {
 func TestSeedDeterminesEveryMessage(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount, scaleSample(6)); seed++ {
-		for _, mode := range []Mode{ModeWithin, ModeBeyond, ModeResources} {
+		for _, mode := range []Mode{ModeWithin, ModeBeyond, ModeResources, ModeFailovers} {
 			first, second := RunSeed(mode, seed, nil), RunSeed(mode, seed, io.Discard)
 			if first.fingerprint != second.fingerprint || !maps.Equal(first.Counters, second.Counters) {
 				t.Errorf("two runs of seed %d in mode %s differ:\n%v\n%v", seed, mode, first.Counters, second.Counters)

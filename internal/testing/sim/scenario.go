@@ -29,6 +29,8 @@ const (
 	ModeOpenPayments Mode = "open_payments"
 	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
 	ModeResources Mode = "resources"
+	// ModeFailovers has takeovers, restores, changes of digest store and true confirmations, and no Byzantine key.
+	ModeFailovers Mode = "failovers"
 )
 
 const (
@@ -59,8 +61,11 @@ type scenario struct {
 // RunSeed runs the random scenario that mode and seed determine, and returns the
 // cluster with its violations. trace may be nil.
 func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
-	if mode == ModeResources {
+	switch mode {
+	case ModeResources:
 		return runResourceSeed(seed, trace)
+	case ModeFailovers:
+		return runFailoverSeed(seed, trace)
 	}
 	random := rand.New(rand.NewPCG(seed, 1))
 	denseMode, isSparse := map[Mode]Mode{ModeSparse: ModeWithin, ModeSparseBeyond: ModeBeyond}[mode]
@@ -215,11 +220,15 @@ func (s *scenario) injectFaults() {
 		}
 		if s.Elapsed() >= backupAt {
 			backupAt = s.Elapsed() + backupInterval
-			for _, h := range s.Hosts {
-				backups := append(s.backups[h], h.TakeBackup())
-				s.backups[h] = backups[max(len(backups)-maxBackupsPerHost, 0):]
-			}
+			s.takeBackups()
 		}
+	}
+}
+
+func (s *scenario) takeBackups() {
+	for _, h := range s.Hosts {
+		backups := append(s.backups[h], h.TakeBackup())
+		s.backups[h] = backups[max(len(backups)-maxBackupsPerHost, 0):]
 	}
 }
 

@@ -127,6 +127,7 @@ func (c *Cluster) recordSignature(h *Host, signed subject) {
 		return
 	}
 	log.lastSignedView = max(log.lastSignedView, signed.view)
+	h.signedEraCount = max(h.signedEraCount, signed.view.Era()+1)
 	c.writeTrace("%v signed %s %v %.6s, %v, candidate %t",
 		h, signed.domain, signed.link, signed.link.Target.Hash, signed.terms.Kind, signed.isCandidate)
 	record := signatureRecord{subject: signed, host: h, restoreCount: h.restoreCount}

@@ -15,7 +15,7 @@ const registrationDeadlineSlots = 8
 // incarnationState is what the table of promise 5 needs to know of a node.
 type incarnationState struct {
 	// isRegistered includes a node that its operator confirms.
-	isRegistered, isMarkedStandby bool
+	isRegistered, isBeingConfirmed bool
 }
 
 // incarnationModel derives each node's incarnationState from the faults. A node's
@@ -49,21 +49,20 @@ func (m *incarnationModel) endsIncarnation(action record.Action) bool {
 
 // advanceTo returns the states at instant. Without a fault timeline, any restart may have been a reboot.
 func (m *incarnationModel) advanceTo(instant record.Time, cursors []nodeCursor) []incarnationState {
-	lostAt, erasedAt := make([]record.Time, len(cursors)), make([]record.Time, len(cursors))
+	lostAt, isBeingConfirmed := make([]record.Time, len(cursors)), make([]bool, len(cursors))
 	for _, fault := range m.faults {
 		for _, node := range fault.Nodes {
 			switch {
 			case fault.Begin > instant:
 			case m.endsIncarnation(fault.Action):
-				if lostAt[node] = max(lostAt[node], fault.Begin); fault.Action == record.ActionErase {
-					erasedAt[node] = max(erasedAt[node], fault.Begin)
-				}
+				lostAt[node] = max(lostAt[node], fault.Begin)
 			case fault.Action == record.ActionFailStore && instant < fault.End:
 				// The node continues on tmpfs. Its incarnation resumes with the store, unless it has registered another.
 				lostAt[node] = max(lostAt[node], fault.Begin)
 			case fault.Action == record.ActionConfirm:
 				// The deadline runs from the operator's first attempt, whether or not the node shows a code.
 				m.dueAt[node] = max(m.dueAt[node], min(instant, fault.End))
+				isBeingConfirmed[node] = isBeingConfirmed[node] || instant <= fault.End
 			}
 		}
 	}
@@ -75,8 +74,7 @@ func (m *incarnationModel) advanceTo(instant record.Time, cursors []nodeCursor) 
 		})
 		isKept := m.hasFaultTimeline && registeredAt > max(lostAt[node], n.standbyAt) && !isReplaced
 		m.states[node] = incarnationState{
-			isRegistered:    isKept || n.state == client.StateActive,
-			isMarkedStandby: n.standbyAt > max(registeredAt, erasedAt[node]),
+			isRegistered: isKept || n.state == client.StateActive, isBeingConfirmed: isBeingConfirmed[node],
 		}
 	}
 	return m.states

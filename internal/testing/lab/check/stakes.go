@@ -49,6 +49,19 @@ func (t *stakeTable) listQuorums(components []int32) (labels []int32) {
 	return labels
 }
 
+// sumMassRestartStake counts the validators of a component that have all their hosts in it, or a confirmed one (rule 14).
+func (t *stakeTable) sumMassRestartStake(p *period, label int32) (stake uint64, hasRegisteredSigner bool) {
+	for _, validator := range t.validators {
+		present := slices.DeleteFunc(slices.Clone(validator.nodes), func(node int) bool { return p.components[node] != label })
+		isConfirmed := slices.ContainsFunc(present, func(node int) bool { return p.incarnations[node].isBeingConfirmed })
+		if len(present) == len(validator.nodes) || isConfirmed {
+			stake += validator.stake
+			hasRegisteredSigner = hasRegisteredSigner || slices.ContainsFunc(present, func(node int) bool { return p.incarnations[node].isRegistered })
+		}
+	}
+	return stake, hasRegisteredSigner
+}
+
 // evaluatePeriod disconnects the components without a quorum, and applies the table of promise 5 to the others.
 func (t *stakeTable) evaluatePeriod(p *period, massRestartPercent uint64) {
 	labels := t.listQuorums(p.components)
@@ -62,9 +75,9 @@ func (t *stakeTable) evaluatePeriod(p *period, massRestartPercent uint64) {
 			return t.sumStake(func(node int) bool { return p.components[node] == label && isSelected(node) })
 		}
 		registered := sumConnected(func(node int) bool { return p.incarnations[node].isRegistered })
-		unmarked := sumConnected(func(node int) bool { return !p.incarnations[node].isMarkedStandby })
-		canMassRestart := massRestartPercent > 0 && registered > 0 &&
-			newRatio(unmarked, t.totalStake).Cmp(newRatio(massRestartPercent, 100)) >= 0
+		restarting, hasRegisteredSigner := t.sumMassRestartStake(p, label)
+		canMassRestart := massRestartPercent > 0 && hasRegisteredSigner &&
+			newRatio(restarting, t.totalStake).Cmp(newRatio(massRestartPercent, 100)) >= 0
 		if p.hasQuorum = true; registered > t.totalStake/2 || canMassRestart {
 			// A standby has its own deadline.
 			voting := sumConnected(func(node int) bool { return p.states[node] != client.StateStandby })

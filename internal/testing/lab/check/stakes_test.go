@@ -12,15 +12,19 @@ func TestPeriodFollowsTheLivenessTable(t *testing.T) {
 	stakes, all := []uint64{40, 10, 10, 34, 3, 3}, []int{0, 1, 2, 3, 4, 5}
 	for name, test := range map[string]struct {
 		action                                      record.Action
-		targets, down, confirmed, standbys          []int
+		targets, down, confirmed                    []int
 		isPersistent, hasNoMassRestart, expectsWait bool
+		// isPaired makes node 6 the second host of validator 1.
+		isPaired bool
 	}{
 		"restart of all":             {action: record.ActionRestart, targets: all, down: []int{1, 2}},
 		"over half registered":       {action: record.ActionErase, targets: []int{0}, down: []int{4, 5}},
 		"half registered":            {action: record.ActionReboot, targets: []int{3, 4, 5}, down: []int{1}, expectsWait: true},
 		"97% connected":              {action: record.ActionRestore, targets: []int{0, 3}, down: []int{5}},
 		"94% connected":              {action: record.ActionCorrupt, targets: []int{0, 3}, down: []int{4, 5}, expectsWait: true},
-		"standby in a mass restart":  {action: record.ActionReboot, targets: []int{0, 3}, standbys: []int{1}, expectsWait: true},
+		"pair with both hosts":       {action: record.ActionReboot, targets: []int{0, 3}, isPaired: true},
+		"half of a pair":             {action: record.ActionReboot, targets: []int{0, 3}, isPaired: true, down: []int{6}, expectsWait: true},
+		"confirmed half of a pair":   {action: record.ActionReboot, targets: []int{0, 3}, isPaired: true, down: []int{6}, confirmed: []int{1}},
 		"disabled mass restart":      {action: record.ActionReboot, targets: []int{0, 3}, hasNoMassRestart: true, expectsWait: true},
 		"total reboot":               {action: record.ActionReboot, targets: all, expectsWait: true},
 		"one confirmation":           {action: record.ActionReboot, targets: all, confirmed: []int{4}},
@@ -33,17 +37,18 @@ func TestPeriodFollowsTheLivenessTable(t *testing.T) {
 			{Begin: 3, End: 4, Action: test.action, Nodes: test.targets},
 			{Begin: 5, End: 9, Action: record.ActionConfirm, Nodes: test.confirmed},
 		}
-		table, cursors := &stakeTable{totalStake: 100}, make([]nodeCursor, len(stakes))
+		table := &stakeTable{totalStake: 100}
 		for node, stake := range stakes {
 			table.validators = append(table.validators, observedValidator{stake, []int{node}})
 			h.nodes = append(h.nodes, record.Node{Validator: types.NodeID(node)})
 		}
-		p := &period{components: make([]int32, len(stakes)), states: make([]client.State, len(stakes))}
+		if test.isPaired {
+			table.validators[1].nodes, h.nodes = []int{1, 6}, append(h.nodes, record.Node{Validator: 1})
+		}
+		cursors := make([]nodeCursor, len(h.nodes))
+		p := &period{components: make([]int32, len(h.nodes)), states: make([]client.State, len(h.nodes))}
 		for _, node := range test.down {
 			p.components[node] = disconnected
-		}
-		for _, node := range test.standbys {
-			cursors[node].standbyAt = 2
 		}
 		percent := uint64(95)
 		if p.incarnations = h.newIncarnationModel().advanceTo(6, cursors); test.hasNoMassRestart {
