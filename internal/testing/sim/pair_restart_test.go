@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/testnet"
+	"marlowe.example/marrow/types"
+)
+
+// runForPairKinds runs with second addresses in the ledger, and without.
+func runForPairKinds(t *testing.T, stakes []uint64, nodes []types.NodeID, run func(s *Script, standbys []*Host)) {
+	t.Parallel()
+	for name, start := range map[string]func(*Script, ...types.NodeID) []*Host{
+		"listed": (*Script).registerPairs, "unlisted": (*Script).startStandbys,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := NewScript(t, Config{Stakes: stakes, Trace: getTrace()})
+			run(s, start(s, nodes...))
+		})
+	}
+}
+
+// requireNoBlockAt lets h catch up for two slots, and ends the test if it finalizes a block within slotCount more.
+func (s *Script) requireNoBlockAt(h *Host, slotCount int) {
+	s.t.Helper()
+	s.allowRequiredWaits()
+	s.RunFor(2 * Slot)
+	for height := h.Height(); slotCount > 0; slotCount-- {
+		if s.RunFor(Slot); h.Height() > height {
+			s.t.Fatalf("%v has finalized block %d, expected a wait%v", h, h.Height(), (*hostSummary)(s.Cluster))
+		}
+	}
+}
+
+// No former primary has seen its replacement, so none is marked as a standby.
+func TestFormerPrimariesCompleteNoMassRestart(t *testing.T) {
+	runForPairKinds(t, EqualStakes(4), []types.NodeID{0, 1, 2}, func(s *Script, standbys []*Host) {
+		primaries := s.Hosts[:3]
+		for index, primary := range primaries {
+			primary.Kill()
+			s.WaitForRole(peers.RoleActive, standbys[index])
+		}
+		s.WaitForBlocks(2, s.Hosts[3:]...)
+		heal := s.Isolate(standbys...)
+		applyToHosts(primaries, (*Host).Start)
+		s.requireNoBlockAt(s.Hosts[3], 12)
+		s.requireWaitingReason(s.Hosts[3], "pairs that need their other host or a confirmation: [0 1 2]")
+		heal()
+		s.CheckConvergence()
+	})
+}
+
+// The standby finalizes with 52%, which is then restored beside its registered primary.
+func TestRegisteredPrimaryCompletesNoMassRestartWithoutItsStandby(t *testing.T) {
+	runForPairKinds(t, []uint64{26, 26, 18, 30}, []types.NodeID{2}, func(s *Script, standbys []*Host) {
+		restore := planRestore(s.Hosts[:2]...)
+		heal := s.Isolate(s.Hosts[2:4]...)
+		s.WaitForBlocks(3, s.Hosts[:2]...)
+		standbys[0].Kill()
+		restore()
+		heal()
+		s.requireNoBlockAt(s.Hosts[3], 12)
+		standbys[0].Start()
+		s.CheckConvergence()
+	})
+}
+
+// The primary and its standby have never been connected.
+func TestSecondAddressAloneMakesAPair(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.registerSecondHost(0)
+	s.WaitForBlocks(1, s.Hosts[:4]...)
+	rebootHosts(s.Hosts[:3])
+	s.requireNoPermitFor(8 * Slot)
+	standby.Start()
+	s.requireFinalityWithin(finalityTarget)
+}
+
+func TestPairTakesPartInAMassRestart(t *testing.T) {
+	for name, prepare := range map[string]func(primary, standby *Host){
+		"intact":                      func(_, _ *Host) {},
+		"erased standby":              func(_, standby *Host) { standby.Restore(Backup{}) },
+		"primary from standby's disk": func(primary, standby *Host) { primary.RestoreByCommand(standby.TakeBackup()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForPairKinds(t, []uint64{10, 25, 20, 45}, []types.NodeID{0}, func(s *Script, standbys []*Host) {
+				prepare(s.Hosts[0], standbys[0])
+				rebootHosts(s.ListOthers(s.Hosts[3]))
+				if s.requireFinalityWithin(finalityTarget); s.Counters["permit_mass_restart"] == 0 {
+					s.t.Error("no mass-restart permit was needed")
+				}
+				s.CheckConvergence()
+			})
+		})
+	}
+}
+
+// Only the primary reaches the standby, so leaders learn of it from the primary.
+func TestLeadersListAPartnerThatTheyDoNotReach(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.registerPairs(0)[0]
+	s.Cut([]*Host{standby}, s.Hosts[1:4])
+	rebootHosts(slices.Concat(s.Hosts[1:4], []*Host{standby}))
+	s.requireFinalityWithin(finalityTarget)
+}
+
+func TestConfirmationWaivesTheAbsentPartnerForOneEra(t *testing.T) {
+	runForPairKinds(t, EqualStakes(4), []types.NodeID{0}, func(s *Script, standbys []*Host) {
+		primary := s.Hosts[0]
+		standbys[0].CutPower()
+		standbys[0].isDisabled = true
+		for range 2 {
+			rebootHosts(s.Hosts[1:4])
+			s.requireNoPermitFor(6 * Slot)
+			s.confirmDisks(primary)
+			s.requireActiveWithin(finalityTarget, s.Hosts[:4])
+			s.WaitForBlocks(2, s.Hosts[:4]...)
+		}
+	})
+}
+
+func TestReturnOfThePartnerEndsTheWaiver(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.registerPairs(0)[0]
+	standby.Kill()
+	standby.isDisabled = true
+	rebootHosts(s.Hosts[1:4])
+	undo := s.DropLeaderMessages()
+	s.requireNoPermitFor(4 * Slot)
+	s.confirmDisks(primary)
+	s.RunFor(Slot)
+	standby.isDisabled = false
+	standby.Start()
+	s.RunFor(2 * Slot)
+	standby.Kill()
+	undo()
+	s.requireNoPermitFor(8 * Slot)
+}
+
+// requireMassRestartWithout forgets the stopped standby, and requires that its primary alone takes part in a mass restart.
+func (s *Script) requireMassRestartWithout(standby *Host) {
+	s.t.Helper()
+	s.Hosts = slices.DeleteFunc(s.Hosts, func(h *Host) bool { return h == standby })
+	rebootHosts(s.Hosts[:3])
+	s.requireFinalityWithin(finalityTarget)
+}
+
+func (s *Script) removeSecondAddress(node types.NodeID) {
+	s.t.Helper()
+	s.SubmitOperation(int(node), &types.Operation{Kind: types.OperationUpdateAddresses, Node: node, Addresses: []string{"a.example:7601"}})
+	s.WaitWithin(stepTimeout, "single address", func() bool { return len(s.Registry().Validators[node].Addresses) == 1 })
+	s.WaitForBlocks(2, s.Hosts[node])
+}
+
+// The hosts have met before the address was listed, and the standby's connection stays open without an answer.
+func TestRemovalOfTheSecondAddressEndsAPair(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.startStandbys(0)[0]
+	s.submitSecondAddress(0)
+	s.WaitForBlocks(4, s.Hosts...)
+	standby.Pause()
+	s.removeSecondAddress(0)
+	standby.Kill()
+	s.requireMassRestartWithout(standby)
+}
+
+func TestRemovalOfTheAddressOfARunningStandbyEndsNoPair(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.registerPairs(0)[0]
+	s.removeSecondAddress(0)
+	standby.Kill()
+	rebootHosts(s.Hosts[:3])
+	s.requireNoPermitFor(8 * Slot)
+}
+
+func TestDeletionOfItsRecordEndsAnUnlistedPair(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.startStandbys(0)[0]
+	standby.Kill()
+	primary.Kill()
+	disk, directory := primary.locateData()
+	testnet.Must(0, disk.Remove(disk.PathJoin(directory, replica.PartnerFile)))
+	primary.Start()
+	s.WaitForBlocks(2, primary)
+	s.requireMassRestartWithout(standby)
+}
+
+// A standby of a release without the record of a pair has only its mark.
+func TestMarkedStandbyWithoutARecordNeedsItsPartner(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.startStandbys(0)[0]
+	applyToHosts(s.Hosts, (*Host).Kill)
+	disk, directory := standby.locateData()
+	testnet.Must(0, disk.Remove(disk.PathJoin(directory, replica.PartnerFile)))
+	rebootHosts(s.Hosts[2:4])
+	s.Hosts[1].Start()
+	standby.Start()
+	s.requireNoPermitFor(8 * Slot)
+}
+
+// stopAtMassRestart returns a pair of key 1 in a view of the Byzantine validator 0, which has proposed nothing.
+func stopAtMassRestart(t *testing.T) (s *Script, byzantine, primary, standby *Host) {
+	s = NewScript(t, Config{Stakes: EqualStakes(7), Trace: getTrace(), Byzantine: types.NewBitmap(0)})
+	standby = s.registerPairs(1)[0]
+	s.DropLeaderMessages()
+	s.StopAtViewLedBy(s.Hosts[0])
+	s.RunFor(Slot)
+	return s, s.Hosts[0], s.Hosts[1], standby
+}
+
+func (s *Script) hasApproved(node types.NodeID, proposal *protocol.Proposal) bool {
+	registered, candidates := s.listApprovers(proposal.NextLink(proposal.View), proposal.ComputeTerms())
+	return registered.Union(candidates).Has(node)
+}
+
+func TestMassRestartMustListThePartner(t *testing.T) {
+	t.Parallel()
+	for _, isListed := range []bool{false, true} {
+		s, byzantine, primary, standby := stopAtMassRestart(t)
+		proposal := byzantine.SignTerms(s.buildChild(byzantine, 0, primary), types.PermitMassRestart)
+		if isListed {
+			proposal = byzantine.SignTerms(proposal, types.PermitMassRestart, standby)
+		}
+		s.Deliver(byzantine, wire.KindProposal, proposal, primary)
+		if s.RunFor(Slot); s.hasApproved(1, proposal) != isListed {
+			t.Errorf("the list has the partner: %t; the primary has approved: %t", isListed, !isListed)
+		}
+	}
+}
+
+// The standby takes over in the view in which it has answered its primary.
+func TestPartnerApprovesNothingThatConflictsWithItsAnswer(t *testing.T) {
+	s, byzantine, primary, standby := stopAtMassRestart(t)
+	first := byzantine.SignTerms(s.buildChild(byzantine, 0, primary), types.PermitMassRestart, standby)
+	s.Deliver(byzantine, wire.KindProposal, first, primary)
+	s.WaitWithin(Slot, "approval", func() bool { return s.hasApproved(1, first) })
+	primary.Kill()
+	s.WaitForRole(peers.RoleRecovering, standby)
+	s.RunFor(Slot / 2)
+	second := s.proposeChildWithTerms(byzantine, 1, types.PermitMajority, standby)
+	if !standby.Replica().Chain.HasExecutedBlock(second.Header.Hash()) {
+		t.Fatal("the standby lacks the second block, so its watermark was not what stopped it")
+	}
+	if s.hasApproved(1, second) {
+		t.Error("the standby has approved a link that conflicts with the mass restart")
+	}
+}
+
+func TestOnlyTheOwnKeyAnswersForThePartner(t *testing.T) {
+	s, byzantine, primary, standby := stopAtMassRestart(t)
+	s.DropKinds(wire.KindPartnerQuery)
+	proposal := byzantine.SignTerms(s.buildChild(byzantine, 0, primary), types.PermitMassRestart, standby)
+	s.Deliver(byzantine, wire.KindProposal, proposal, primary)
+	approval := &protocol.PartnerApproval{Link: proposal.NextLink(proposal.View), Terms: proposal.ComputeTerms()}
+	if s.Deliver(byzantine, wire.KindPartnerApproval, approval, primary); s.hasApproved(1, proposal) {
+		t.Fatal("the primary has taken another key's answer for its partner's")
+	}
+	if s.Deliver(standby, wire.KindPartnerApproval, approval, primary); !s.hasApproved(1, proposal) {
+		t.Error("the primary has not approved after its partner's answer")
+	}
+}
+
+// Another key could otherwise move the watermark, so that the host refuses the view's proposal.
+func TestOnlyTheOwnKeyQueriesThePartner(t *testing.T) {
+	s, byzantine, primary, _ := stopAtMassRestart(t)
+	finality := primary.Replica().Chain.Finality()
+	query := &protocol.PartnerQuery{Status: protocol.Status{Finality: protocol.Proof{Justification: *finality}}}
+	query.Link, query.Terms.Kind = finality.NextLink(primary.View()), types.PermitMassRestart
+	s.Deliver(byzantine, wire.KindPartnerQuery, query, primary)
+	if proposal := s.ProposeChild(byzantine, 0, primary); !s.hasApproved(1, proposal) {
+		t.Error("the primary refuses the proposal after a query by another key")
+	}
+}
+
+// Validator 3 and the standbys are a quorum that lacks the later blocks.
+func TestLoneStandbysDoNotMakeAStaleValidatorActive(t *testing.T) {
+	s := startScript(t, Config{})
+	site := append(s.registerPairs(0, 1), s.Hosts[3])
+	heal := s.Isolate(site...)
+	applyToHosts(site, (*Host).Kill)
+	s.WaitForBlocks(10, s.Hosts[:3]...)
+	applyToHosts(site, (*Host).Start)
+	s.requireWaitFor(8*Slot, s.Hosts[3])
+	heal()
+	s.CheckConvergence()
+}
