@@ -37,6 +37,7 @@ func PrintProposal(a *app.App, p *client.ProposalDetail) {
 	a.PrintTable(slices.DeleteFunc([]app.Row{
 		{fmt.Sprintf("Proposal %d:", p.Number), joinWords(string(p.Kind), formatProposalSubject(&p.Proposal))},
 		{"Reason:", p.CreatorReason},
+		{"Operators:", describeOperatorStep(&p.Proposal)},
 		{"Affects:", strings.Join(p.AffectedMembers, ", ")},
 		{"Created:", fmt.Sprintf("by %s at height %d", p.Creator, p.CreatedHeight)},
 		{"Status:", joinWords(p.Status, p.Reason)},
@@ -63,6 +64,18 @@ func PrintSignedProposal(a *app.App, genesis *types.Genesis, operation *types.Op
 	if proposal.CreatorReason != "" {
 		a.PrintNote("The creator's reason: %q", proposal.CreatorReason)
 	}
+	if step := describeOperatorStep(&proposal); step != "" {
+		a.PrintNote("Operators: %s", step)
+	}
+}
+
+// describeOperatorStep returns what each validator's operator must do after proposal, or "". A
+// restored node follows the mass_restart_percent of its backup.
+func describeOperatorStep(proposal *client.Proposal) string {
+	if proposal.Parameter != string(types.ParameterMassRestart) {
+		return ""
+	}
+	return "take new backups once this has passed, and delete older ones. A restore of those undoes the change."
 }
 
 func BuildProposalRow(p client.Proposal) app.Row {

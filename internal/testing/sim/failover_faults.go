@@ -162,11 +162,10 @@ func (s *failoverScenario) confirmAndRestore(h *Host) {
 	h.Kill()
 	backup, undo, height := h.TakeBackup(), s.leaveStore(h), s.Height()
 	h.Start()
-	isFaulty := s.runFaultyUntil(2*maxTakeoverWait, func() bool {
+	for deadline := s.Elapsed() + 2*maxTakeoverWait; s.Elapsed() < deadline && s.Height() <= height+1 && s.runFaultyFor(Slot/2); {
 		h.attemptConfirmation()
-		return s.Height() > height+1
-	})
-	if heal(); !isFaulty || !s.canRestoreHosts(h) {
+	}
+	if heal(); !s.runFaultyFor(0) || !s.canRestoreHosts(h) {
 		return
 	}
 	s.recordEvent("restore_beside_former_store", h)

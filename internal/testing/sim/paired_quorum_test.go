@@ -50,7 +50,7 @@ func (s *Script) replacePrimaries(standbys []*Host) {
 	s.WaitForBlocks(3, standbys...)
 }
 
-// Without the mark, the standbys and the other validators would be a mass restart.
+// If they could approve without their primaries, the standbys and the other validators would be a mass restart.
 func TestStandbysOfAQuorumWaitInAPartition(t *testing.T) {
 	runForPairedQuorums(t, func(s *Script, primaries, standbys []*Host) {
 		heal := s.Isolate(primaries...)
