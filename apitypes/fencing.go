@@ -22,6 +22,8 @@ type Fencing struct {
 	DigestStoreError string          `json:"digest_store_error,omitempty"`
 	// IsRolledBack says that the disk lacks blocks or signatures that it had stored, so that it is not intact.
 	IsRolledBack bool `json:"rolled_back,omitzero"`
+	// LacksPartner says that the key is a failover pair, whose other host is not connected. A mass restart needs both.
+	LacksPartner bool `json:"lacks_partner,omitzero"`
 	// ConfirmationCode is the argument of "marrow confirm-intact", while a confirmation of this process can end a wait.
 	ConfirmationCode string `json:"confirmation_code,omitempty"`
 

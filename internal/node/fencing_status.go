@@ -20,6 +20,7 @@ func (n *node) describeFencing(registry *ledger.Registry, state *consensus.Repor
 	described := &apitypes.Fencing{
 		Standing: string(report.Standing), Incarnation: report.Incarnation.ID, IsRolledBack: report.IsRolledBack,
 		DigestStore: n.home.Config.GetDigestStoreKind(), DigestStoreError: report.StoreError,
+		LacksPartner:         report.LacksPartner,
 		RegisteredStakeRatio: computeStakeRatio(set, report.RegisteredStake),
 		CandidateStakeRatio:  computeStakeRatio(set, report.CandidateStake),
 		PersistentStakeRatio: computeStakeRatio(set, report.PersistentStake),

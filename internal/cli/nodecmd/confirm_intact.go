@@ -21,7 +21,8 @@ const confirmIntactHelp = `Make a running validator count as registered.
 A validator that cannot show that it continues its registered incarnation is a candidate: at a
 launch, after a restore, on another host, or after a reboot without a persistent digest store.
 Finality waits if too little stake is registered. 'marrow status' then names the validators that
-can end the wait. Start the absent ones if you can, because they may have later blocks.
+can end the wait. Start the absent ones if you can, because they may have later blocks. A failover
+pair counts as absent until both hosts run, or until one is confirmed.
 
 Confirm only if both of these hold:
   - This disk has everything that the key has signed. It was not restored, erased or rolled

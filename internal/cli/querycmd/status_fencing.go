@@ -13,12 +13,16 @@ func listFencingRows(fencing *apitypes.Fencing) []app.Row {
 	if fencing == nil {
 		return nil
 	}
-	return []app.Row{
+	rows := []app.Row{
 		{"Standing:", fmt.Sprintf("%s; digest store %s", cmp.Or(fencing.Standing, "no stake"), fencing.DigestStore)},
 		{"Registered stake:", fmt.Sprintf("%s, and %s in candidates",
 			app.FormatPercent(fencing.RegisteredStakeRatio), app.FormatPercent(fencing.CandidateStakeRatio))},
 		{"Persistent stores:", app.FormatPercent(fencing.PersistentStakeRatio) + " of the stake"},
 	}
+	if fencing.LacksPartner {
+		rows = append(rows, app.Row{"Failover pair:", "lacks its other host, which a mass restart needs"})
+	}
+	return rows
 }
 
 func printFencingWait(a *app.App, fencing *apitypes.Fencing) {

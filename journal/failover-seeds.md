@@ -1,0 +1,1 @@
+# Seeds with failovers
