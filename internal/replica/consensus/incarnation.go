@@ -126,7 +126,7 @@ func (i *incarnation) RankInstance(peer wire.Peer, role peers.Role, isSlow bool)
 // acceptsNotice ignores the relayed notices of an instance with a working connection, whose later ones they can follow.
 func (i *incarnation) acceptsNotice(sender wire.Peer) bool {
 	isConnected := i.Peers.IsConnected(sender) && !i.Peers.Probes.IsSilent(sender.Node)
-	return sender.Node < types.FirstObserverID && !(isConnected && i.ctx.IsDispatchRelayed())
+	return sender.Node < types.FirstObserverID && (!isConnected || !i.ctx.IsDispatchRelayed())
 }
 
 func (i *incarnation) handleNotice(sender wire.Peer, notice *fencing.Notice) {
