@@ -83,6 +83,8 @@ type Rules struct {
 	// An attestation counts for ArchiveAttestationLifetime.
 	HasArchiveNodes            bool
 	ArchiveAttestationLifetime time.Duration
+	// RelaysLookups is set if envelopes carry lookups of IDs. A relay of an earlier release refuses their responses.
+	RelaysLookups bool
 	// HasItemKinds is set if each item of a transaction has a kind, so that transfers can have secondary IDs,
 	// and the legacy formats are refused. The state then records when that began, and Results have a layout byte.
 	HasItemKinds bool
@@ -331,6 +333,7 @@ func buildProtocolRules() []Rules {
 	version6.Version = 6
 	version6.MaxSecondaryIDs = 3
 	version6.ImpliedVersion = 6
+	version6.RelaysLookups = true
 	version6.SuspensionEndsOpenPayments = true
 	version6.CountsSpendingAtSettlement = true
 	version6.RequiresFundsForOwnAccount = true

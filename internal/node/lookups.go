@@ -45,20 +45,22 @@ func (n *node) CallPeers(ctx context.Context, requests []ingress.PeerRequest) ([
 // fetchLookup passes done the validator's reply, or nil. Ingress chooses the validators and
 // validates the replies, because it counts their stake.
 func (n *node) fetchLookup(request ingress.PeerRequest, done func(reply []byte)) {
+	probeIfSilent := n.replica.Keeper.WatchSilence(request.Validator)
 	resolver.Fetch(n.replica.Resolver, resolver.Request[resolver.Encoded]{
 		Class: resolver.Live, Origin: resolver.ClientOrigin,
 		Kind: wire.KindLookupRequest, Message: new(resolver.Encoded(request.Payload)),
 		ListSources: func() []wire.Peer {
-			if peer, isConnected := n.replica.Peers.FindPreferred(request.Validator); isConnected {
-				return []wire.Peer{peer}
-			}
-			return nil
+			return n.replica.Peers.ListRequestSources(request.Validator, wire.KindLookupRequest)
 		},
 		Validate: func(_ wire.Peer, reply *resolver.Encoded, finish func(error)) {
 			finish(nil)
 			done(*reply)
 		},
-		Timeout: n.replica.Context.Tuning().Fetch.LookupTimeout, OnFailure: func() { done(nil) },
+		Timeout: n.replica.Context.Tuning().Fetch.LookupTimeout,
+		OnFailure: func() {
+			probeIfSilent()
+			done(nil)
+		},
 	})
 }
 

@@ -168,10 +168,10 @@ func (c *collection) attestLocally(asked *source, sent *request) {
 func (c *collection) fetchAttestation(asked *source, sent *request) {
 	c.usesPeersUntil = c.ctx.Elapsed() + recentRequestSlots*c.ctx.Slot
 	node, _ := c.Chain.Registry().FindActingNode(asked.node)
-	receivedBytes := c.countReceivedBytes(asked.node)
+	probeIfSilent := c.WatchSilence(asked.node)
 	asked.task = resolver.Fetch(c.Resolver, resolver.Request[response]{
 		Class: resolver.Live, Origin: resolver.LocalOrigin, Kind: wire.KindAttestationRequest, Message: sent,
-		ListSources: func() []wire.Peer { return c.listInstances(asked.node) },
+		ListSources: func() []wire.Peer { return c.Peers.ListRequestSources(asked.node, wire.KindAttestationRequest) },
 		Validate: func(_ wire.Peer, answer *response, finish func(error)) {
 			// An invalid signature blocks no peer, because its key may just have been replaced.
 			if finish(nil); len(answer.usedIndexes) > 0 {
@@ -188,20 +188,10 @@ func (c *collection) fetchAttestation(asked *source, sent *request) {
 		},
 		Timeout: c.ctx.Tuning().Fetch.LookupTimeout,
 		OnFailure: func() {
-			c.probeIfSilent(asked.node, receivedBytes)
+			probeIfSilent()
 			c.handleResponse(asked, node.TransportKey, nil)
 		},
 	})
-}
-
-func (k *Keeper) listInstances(node types.NodeID) []wire.Peer {
-	if peer, isConnected := k.Peers.FindPreferred(node); isConnected {
-		return []wire.Peer{peer}
-	}
-	if peer, isReachable := k.Peers.Routes.FindReachable(node); isReachable && k.Peers.Routes.HasWorkingPath(node, wire.KindAttestationRequest) {
-		return []wire.Peer{peer}
-	}
-	return nil
 }
 
 // handleResponse takes a verified answer, or nil.

@@ -52,6 +52,12 @@ func (k *Keeper) isSilent(node types.NodeID) bool {
 	return wasLate && k.countReceivedBytes(node) == receivedBytes && !k.Peers.Timing.IsCongested()
 }
 
+// WatchSilence precedes a request to node, and returns the function to call if that fails.
+func (k *Keeper) WatchSilence(node types.NodeID) (probeIfSilent func()) {
+	receivedBytes := k.countReceivedBytes(node)
+	return func() { k.probeIfSilent(node, receivedBytes) }
+}
+
 // probeIfSilent finds relays to a keeper that has sent nothing since receivedBytes. On full links, the probe
 // of one that is only late would make it count as down.
 func (k *Keeper) probeIfSilent(node types.NodeID, receivedBytes uint64) {

@@ -51,3 +51,14 @@ func (t *Table) SendNearFirst(nodes []types.NodeID, kind wire.Kind, payload []by
 		}
 	}
 }
+
+// ListRequestSources returns the instance of node, if any, that a relayed request of kind can reach.
+func (t *Table) ListRequestSources(node types.NodeID, kind wire.Kind) []wire.Peer {
+	if peer, isConnected := t.FindPreferred(node); isConnected {
+		return []wire.Peer{peer}
+	}
+	if peer, isReachable := t.Routes.FindReachable(node); isReachable && t.Routes.HasWorkingPath(node, kind) {
+		return []wire.Peer{peer}
+	}
+	return nil
+}

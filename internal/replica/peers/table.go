@@ -44,6 +44,8 @@ type Table struct {
 	byStake      []types.NodeID
 	// hasIncarnations is that rule of the next block.
 	hasIncarnations bool
+	// RelaysLookups is that rule of the next block.
+	RelaysLookups bool
 	// instances lists each node's preferred instance first.
 	instances map[types.NodeID][]*Record
 	// preferred has the first of instances by validator index, for the loops over all validators.
@@ -150,6 +152,7 @@ func (t *Table) SetTip(header *types.Header, registry *ledger.Registry) {
 	t.Demand.SetValidators(registry.Set, registry.NextVersion().Rules())
 	t.Coverage.update(header, registry)
 	t.hasIncarnations = registry.NextVersion().Rules().HasIncarnations
+	t.RelaysLookups = registry.NextVersion().Rules().RelaysLookups
 }
 
 // FinalizedHeight returns the process's own finalized height.

@@ -65,6 +65,9 @@ func (r *Router) findRelays(node types.NodeID) (relays *relaySet, carriesBulk bo
 }
 
 func (r *Router) findRelaysForKind(node types.NodeID, kind wire.Kind) *relaySet {
+	if (kind == wire.KindLookupRequest || kind == wire.KindLookupResponse) && !r.table.RelaysLookups {
+		return nil
+	}
 	found, carriesBulk := r.findRelays(node)
 	// The sender of a request cannot wait until a silent connection closes. Congestion silences working ones too.
 	if carriesBulk || !isBulk(kind) || (kind.IsRelayedRequest() && r.table.Probes.IsSilent(node) && !r.table.Timing.IsCongested()) {

@@ -174,7 +174,7 @@ var kinds = [KindCount]struct {
 	KindForkRequest:       {"fork_request", PriorityBackground, maxControlBytes},
 	KindForkResponse:      {"fork_response", PriorityBackground, 2 * maxSegmentBytes},
 	KindLookupRequest:     {"lookup_request", PriorityBlock, maxProofBytes},
-	KindLookupResponse:    {"lookup_response", PriorityBlock, 2 * maxSegmentBytes},
+	KindLookupResponse:    {"lookup_response", PriorityBlock, maxProofBytes},
 	KindArchiveRequest:    {"archive_request", PriorityBackground, maxControlBytes},
 	KindArchiveResponse:   {"archive_response", PriorityBackground, MaxBlockMessageBytes},
 	KindFrontierRequest:   {"frontier_request", PriorityBlock, maxControlBytes},
@@ -192,8 +192,8 @@ func (k Kind) IsRelayable() bool {
 }
 
 // IsRelayedRequest reports whether requests of the kind and their responses use relays. Any other data
-// has sources that a direct connection reaches, but only certain nodes can attest a payment.
-func (k Kind) IsRelayedRequest() bool { return k == KindAttestationRequest }
+// has sources that a direct connection reaches, but only certain nodes can look up and attest a payment's IDs.
+func (k Kind) IsRelayedRequest() bool { return k == KindAttestationRequest || k == KindLookupRequest }
 
 // MaxBytes returns the payload size limit of a valid kind.
 func (k Kind) MaxBytes() int { return kinds[k].maxBytes }

@@ -1,0 +1,37 @@
+package relay_test
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
+)
+
+func TestLookupCrossesTheThirdSiteOnceEveryRelayKnowsItsResponse(t *testing.T) {
+	for _, relaysLookups := range []bool{false, true} {
+		s := newThreeSites()
+		requester, keeper := s.nodes[0], s.nodes[1]
+		loop.Serve(keeper.Context, wire.KindLookupRequest, func(_ wire.Peer, request *types.Hash, respond func(codec.Value)) {
+			respond(request)
+		})
+		for _, node := range s.nodes {
+			node.Table.RelaysLookups = relaysLookups
+		}
+		s.isDropped = cutSites(0)
+		s.broadcastFor(1)
+		requester.Table.Remove(keeper.Peer)
+		keeper.Table.Remove(requester.Peer)
+		s.broadcastFor(2)
+		isAnswered := false
+		for _, source := range requester.Table.ListRequestSources(keeper.Peer.Node, wire.KindLookupRequest) {
+			loop.Call(requester.Context, source, wire.KindLookupRequest, new(types.Hash), slot, func(_ *types.Hash, err error) {
+				isAnswered = err == nil
+			})
+		}
+		if s.RunFor(slot); isAnswered != relaysLookups {
+			t.Errorf("with RelaysLookups %t, the lookup is answered: %t", relaysLookups, isAnswered)
+		}
+	}
+}
