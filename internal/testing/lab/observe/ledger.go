@@ -22,15 +22,16 @@ const (
 	maxConcurrentReads = 48
 	// maxBufferedBlocks are held in memory with their entries.
 	maxBufferedBlocks = 8
-	// readTimeout bounds the attempts of one read.
-	readTimeout = 30 * time.Second
+	// readTimeout bounds the attempts of one read, with timeoutPerAccount for each account that a member has in the shard.
+	readTimeout       = 30 * time.Second
+	timeoutPerAccount = 50 * time.Microsecond
 	// statusTimeout bounds the wait for a node that is paused.
 	statusTimeout = 2 * time.Second
 )
 
 // readFromAnyNode calls read on random nodes until it succeeds.
 func readFromAnyNode[T any](ctx context.Context, o *Observer, read func(*client.Client, context.Context) (T, error)) (value T, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(o.Shard.AccountCount)*timeoutPerAccount)
 	defer cancel()
 	err = devnet.WaitUntil(ctx, func() (err error) {
 		value, err = read(o.Clients[o.Shard.LoadNodes[rand.IntN(len(o.Shard.LoadNodes))]], ctx)
