@@ -3,10 +3,12 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
+	"marlowe.example/marrow/internal/replica/consensus/safety"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/types"
@@ -47,6 +49,8 @@ type durableState struct {
 	// requestTimes has the start of each unfinished request, oldest first.
 	requestTimes []time.Duration
 	lastDuration time.Duration
+	// view is the current one, and highestRound that of the status on entering it. LaneDisk reads both.
+	view, highestRound atomic.Uint64
 }
 
 // recordRollback makes later starts know of the rollback, which a sync of the lost blocks would hide.
@@ -152,6 +156,7 @@ func (s *durableState) storeAndSign(request signer.Request, done func(response s
 		if err := s.SyncBlocks(); err != nil {
 			return err
 		}
+		s.dropOutdatedLinks(&request)
 		request.Proofs = codec.Encode(stored)
 		response, err = s.Signer.Sign(request)
 		return err
@@ -164,6 +169,22 @@ func (s *durableState) storeAndSign(request signer.Request, done func(response s
 			done(response, &stored.Status)
 		}
 	})
+}
+
+// enterView lets LaneDisk drop the queued requests that the voter would no longer make.
+func (s *durableState) enterView() {
+	s.view.Store(uint64(s.turn.View))
+	s.highestRound.Store(s.status.GetHighestRound())
+}
+
+// dropOutdatedLinks saves a swap. Behind a slow digest store, such swaps would delay the signatures of every later view.
+func (s *durableState) dropOutdatedLinks(request *signer.Request) {
+	if safety.IsSuperseded(request.Vote, s.highestRound.Load()) {
+		request.Vote = types.Link{}
+	}
+	if request.Vote == (types.Link{}) && uint64(request.Approval.View()) < s.view.Load() {
+		request.Approval = types.Link{}
+	}
 }
 
 // afterStore calls done with proofs that are durable and at least as high as

@@ -165,6 +165,7 @@ type Engine struct {
 	exchange partnerExchange
 	// storingLink, unless zero, is the partner's link that the signer works on.
 	storingLink types.Link
+	slowSigners slowSignerCheck
 }
 
 // New returns an engine that continues from what the signer had stored.
@@ -414,6 +415,7 @@ func (e *Engine) enterProvenView() {
 	e.exchange = partnerExchange{}
 	e.pacemaker.EnterView(now, e.turn)
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsInViewWindow)
+	e.durable.enterView()
 	e.collection.enterView()
 	e.leader.enterView()
 	e.subscriptions.enterView()

@@ -6,6 +6,7 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
 	"marlowe.example/marrow/internal/replica/chain"
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/safety"
@@ -61,6 +62,7 @@ func (e *Engine) advancePacemaker() {
 		IsProposalOutdated: proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound()),
 		IsProposalExecuted: proposal != nil && e.Chain.HasExecutedBlock(proposal.Link().Target.Hash),
 		CertificateCount:   e.countPendingCertificates(),
+		NeedsSlowSigner:    proposal != nil && e.needsSlowSigner(),
 		Lag:                e.ctx.GetLag(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
@@ -75,6 +77,23 @@ func (e *Engine) advancePacemaker() {
 	if actions.Share != nil {
 		e.sendTimeout(&actions)
 	}
+}
+
+// slowSignerCheck caches the result of needsSlowSigner for one census.
+type slowSignerCheck struct {
+	census   *fencing.Census
+	isNeeded bool
+}
+
+// needsSlowSigner returns pacemaker.Input.NeedsSlowSigner. Without candidates, any quorum that times out completes a permit.
+func (e *Engine) needsSlowSigner() bool {
+	if !e.isFenced() || e.status.Content().CountFailedViews() == 0 || !e.incarnation.getCensus().HasCandidates() {
+		return false
+	}
+	if census := e.incarnation.estimateCensus(); census != e.slowSigners.census {
+		e.slowSigners = slowSignerCheck{census, census.NeedsAnyOf(e.Peers.Detector.ListSlowSigners())}
+	}
+	return e.slowSigners.isNeeded
 }
 
 // followsTimeouts reports whether the previous view has ended with a timeout certificate.

@@ -97,6 +97,16 @@ func (d *Detector) ListValidators(worst Health) types.Bitmap {
 	return validators
 }
 
+// ListSlowSigners returns the Slow validators that report a slow disk or host themselves.
+func (d *Detector) ListSlowSigners() (slow types.Bitmap) {
+	for _, node := range d.table.byStake {
+		if direct := d.table.Routes.FindDirectRecord(node); direct != nil && direct.isSlow && d.GetHealth(node) == Slow {
+			slow.Add(node)
+		}
+	}
+	return slow
+}
+
 // ListAnswering returns this process's validator, and those that are connected and not silent.
 func (d *Detector) ListAnswering() (answering types.Bitmap) {
 	for _, node := range d.table.byStake {

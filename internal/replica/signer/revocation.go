@@ -139,7 +139,7 @@ func (s *Signer) revokeEarlierIncarnations(erasedIDs []string) error {
 }
 
 // errIncarnationReplaced refuses a confirmation of an incarnation that the signer no longer has.
-var errIncarnationReplaced = errors.New("the process has replaced its incarnation during the confirmation")
+var errIncarnationReplaced = errors.New("the process has replaced its incarnation during the confirmation, so repeat that")
 
 // prepareConfirmation returns the fence to apply. If it refuses an operator's confirmation, that has none.
 func (s *Signer) prepareConfirmation(fence *Fence) (_ *Fence, refusal error) {

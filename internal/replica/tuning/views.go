@@ -28,6 +28,8 @@ type Views struct {
 	// MaxScale caps the scale. MaxMeasuredScale caps what one slow view change causes, and
 	// MaxScaleWithFinality what a finalized view does, which a wrong clock makes seem late.
 	MaxScale, MaxMeasuredScale, MaxScaleWithFinality float64
+	// SlowSignerScale applies while every permit needs a slow validator. It covers four swaps of a digest store at 2 s slots.
+	SlowSignerScale float64
 	// The scale is at least the loop's lag over LagPerScale, up to MaxLagScale.
 	LagPerScale time.Duration
 	MaxLagScale float64
@@ -98,6 +100,7 @@ func newViews(slot time.Duration) Views {
 		MaxScale:              8,
 		MaxMeasuredScale:      4,
 		MaxScaleWithFinality:  2,
+		SlowSignerScale:       24,
 		LagPerScale:           slot / 50,
 		MaxLagScale:           3,
 		OverloadScale:         2,

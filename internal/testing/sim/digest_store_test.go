@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
 
@@ -244,4 +245,24 @@ func TestRepeatedOutagesOfAllStoresDoNotDelayFinality(t *testing.T) {
 		applyToHosts(s.Hosts, func(h *Host) { h.PersistentStore.Outage = OutageNone })
 		s.requireFinalityWithin(finalityTarget)
 	}
+}
+
+// Each approval takes a swap, so those of ended views would delay the one that a permit needs.
+func TestSlowStoreGetsNoApprovalOfAnEndedView(t *testing.T) {
+	s := startScript(t, Config{PersistentKeys: listKeys(1)})
+	h := s.Hosts[0]
+	id := h.process.getIdentity().ID
+	h.PersistentStore.Delay = Slot / 2
+	undo := s.DropKinds(wire.KindShares)
+	firstView, checkedCount := h.View(), len(s.signatures.linksByIncarnation[id])
+	s.config.Exempt = append(s.config.Exempt, PropertyLiveness)
+	s.WaitWithin(stepTimeout, "8 views", func() bool {
+		for _, link := range s.signatures.linksByIncarnation[id][checkedCount:] {
+			if checkedCount++; !link.IsFinalizing() && link.View() < h.View() {
+				t.Errorf("%v has approved %v in view %d", h, link, h.View())
+			}
+		}
+		return h.View() >= firstView+8
+	})
+	undo()
 }

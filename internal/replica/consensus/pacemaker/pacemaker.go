@@ -50,6 +50,8 @@ type Input struct {
 	MustSkip bool
 	// MayLackPermit says that a correct leader may be waiting for validators that complete a permit (rule 13).
 	MayLackPermit bool
+	// NeedsSlowSigner says that every permit needs a slow validator, although a quorum may time out without it.
+	NeedsSlowSigner bool
 	// IsProposalOutdated says that the view's proposal has no permit, and a later source than its own has one.
 	IsProposalOutdated bool
 	// IsProposalExecuted says that the validator holds the proposal's block.
@@ -92,6 +94,8 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
+	// needsSlowSigner is that of the last Input.
+	needsSlowSigner bool
 	// hasProbed refers to the next leaders.
 	hasProbed  bool
 	probeRound probeRoundState
@@ -173,6 +177,7 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 // Advance returns the actions that are due.
 func (p *Pacemaker) Advance(in Input) Actions {
 	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
+	p.view.needsSlowSigner = in.NeedsSlowSigner
 	lagScale := min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale)
 	p.history.recordMeasurement(max(p.history.measuredScale, lagScale))
 	if p.recordCertificateCount(in); p.view.timeout != nil {
@@ -225,7 +230,11 @@ func (p *Pacemaker) getDeadlines(now time.Duration) (silentAt, lateAt time.Durat
 	if silence := p.detector.GetSilence(p.view.Leader); silence > 0 && !p.view.hasProgress {
 		idleFrom = min(idleFrom, now-silence)
 	}
-	return idleFrom + p.history.scaleLimit(p.tuning.IdleLimit), lateFrom + p.history.scaleLimit(p.tuning.LateLimit)
+	limits := p.history
+	if p.view.needsSlowSigner {
+		limits.scale = p.tuning.SlowSignerScale // No other leader would be faster.
+	}
+	return idleFrom + limits.scaleLimit(p.tuning.IdleLimit), lateFrom + limits.scaleLimit(p.tuning.LateLimit)
 }
 
 func (p *Pacemaker) getProbeTime() time.Duration {

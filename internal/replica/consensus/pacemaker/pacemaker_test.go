@@ -110,6 +110,19 @@ func (s *script) expectTimeoutAfter(expected time.Duration) {
 	}
 }
 
+func TestViewWaitsForASlowSignerThatEveryPermitNeeds(t *testing.T) {
+	s := newScript(t)
+	s.streamFor(slot)
+	s.RecordProposal(s.now, s.view.View)
+	in := Input{Now: s.now + 5*slot, IsProposalExecuted: true, NeedsSlowSigner: true}
+	if s.Advance(in).Sign {
+		t.Fatalf("timed out within 5 slots: %s", s.DescribeTimeout())
+	}
+	if in.Now += 2 * slot; !s.Advance(in).Sign {
+		t.Error("no timeout within 7 slots")
+	}
+}
+
 func TestTimeoutDelays(t *testing.T) {
 	for name, test := range map[string]struct {
 		prepare  func(*script)

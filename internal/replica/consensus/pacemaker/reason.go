@@ -65,7 +65,7 @@ func (p *Pacemaker) findReason(in Input) Reason {
 		return ReasonLate
 	case p.hasEarlyTimeoutBudget() && p.isAtSilentSite(view.Leader):
 		return ReasonSiteSilent // Congestion would not silence one site only.
-	case !p.hasEarlyTimeoutBudget() || p.isOverloaded():
+	case !p.hasEarlyTimeoutBudget() || p.isOverloaded() || view.needsSlowSigner:
 		return ReasonNone
 	case p.hasMissedQuorum(in):
 		return ReasonNoQuorum
