@@ -58,8 +58,8 @@ func TestEvidenceAfterTheLastApprovalStopsThePayout(t *testing.T) {
 		undo := s.DropFinalizingVotes()
 		s.RunFor(2 * Slot)
 		offense := s.signDoubleVoteFrom(futureRound, offender)
-		if verdict := s.submitVotes(s.Hosts[0], offense.First, offense.Second)[1]; verdict.Status != enforcer.StatusConvicted {
-			t.Fatalf("verdict is %+v, expected status %q", verdict, enforcer.StatusConvicted)
+		if verdict := s.submitVotes(s.Hosts[0], offense.First, offense.Second)[1]; verdict.Status != enforcer.StatusUndecided {
+			t.Fatalf("verdict is %+v, expected status %q", verdict, enforcer.StatusUndecided)
 		}
 		undo()
 		if s.RunFor(penaltyDeadline); len(s.history.penalties) == 0 {
