@@ -21,6 +21,8 @@ const (
 	recordsPerExpiryStep = 2048
 	// expiryRetrySteps follow a failed copy.
 	expiryRetrySteps = 256
+	// maxSeparateSigners bounds the index entries that a replayed old aggregate takes.
+	maxSeparateSigners = 8
 	// nextVotesName is the vote log of a generation that is not complete.
 	nextVotesName = "votes-next"
 )
@@ -93,6 +95,12 @@ func (s *Slasher) SetExpiredHeight(blocks BlockSource, height uint64) {
 // isExpired reports whether the index may have dropped the certificate of the target round of link.
 func (s *Slasher) isExpired(link *types.Link) bool { return link.Target.Round < s.expiry.round }
 
+// mayBeExpiredCertificate reports whether votes are indexed like a certificate. Anybody can show the old ones
+// again, which must not take an entry for each signer.
+func (s *Slasher) mayBeExpiredCertificate(votes *types.Aggregate) bool {
+	return s.isExpired(&votes.Link) && votes.Signers.Count() > maxSeparateSigners
+}
+
 // ExpireVotes does one step towards dropping the certified votes that the blocks below height record, and
 // reports whether it is done. A lower height than before lets AddStoredBlocks index the blocks from there on again.
 func (s *Slasher) ExpireVotes(blocks BlockSource, height uint64) (isDone bool, err error) {
@@ -127,7 +135,7 @@ func (s *Slasher) ExpireVotes(blocks BlockSource, height uint64) (isDone bool, e
 func (s *Slasher) startCopy(recorded *recordedVotes) (err error) {
 	next := &Slasher{
 		fs: s.fs, directory: s.directory, logger: s.logger, votes: new(Log), checkpointInterval: s.checkpointInterval,
-		generation: s.generation + 1, pendingLog: s.pendingLog,
+		generation: s.generation + 1, pendingLog: s.pendingLog, expiry: expiry{round: s.expiry.round},
 		// The present generation has pooled all evidence.
 		pool: evidencePool{hasDeposit: func(types.NodeID) bool { return false }},
 	}

@@ -82,17 +82,46 @@ func TestExpiryDropsOnlyTheVotesThatOldBlocksRecord(t *testing.T) {
 	f.requireOffenders(0, 1, 3, 4)
 }
 
-func TestExpiredCertificatesWaitForABlockAndUseNoIndexEntryOrQuota(t *testing.T) {
+// listSigners returns count validators that newExpiryFixture does not use.
+func listSigners(count int) (signers []types.NodeID) {
+	for index := range types.NodeID(count) {
+		signers = append(signers, 5+index)
+	}
+	return signers
+}
+
+func TestExpiredCertificatesWaitForABlockAndUseNoEntryPerSignerOrQuota(t *testing.T) {
 	f, blocks := newExpiryFixture(t)
 	f.mustExpireVotes(blocks, expiredHeight)
-	expectedCount := f.countLoggedVotes()
 	const shownCount = 10
-	for height := uint64(expiredHeight - shownCount); height < expiredHeight; height++ {
-		requireNoError(t, f.AddVotes(blocks[height].Certificates[0], Unsolicited))
+	signers, expectedCount := listSigners(maxSeparateSigners+1), f.countLoggedVotes()+shownCount
+	for range 2 {
+		for height := uint64(expiredHeight - shownCount); height < expiredHeight; height++ {
+			f.mustAddVotes(Unsolicited, blocks[height].Certificates[0].Link, signers...)
+		}
 	}
-	if f.countLoggedVotes() != expectedCount || len(f.strays.charges[0]) > 0 || f.CountStrayVotes(0) != shownCount {
-		t.Fatalf("the log has %d aggregates, and key 0 has %d charges and %d stray votes, expected %d, 0 and %d",
-			f.countLoggedVotes(), len(f.strays.charges[0]), f.CountStrayVotes(0), expectedCount, shownCount)
+	key := signers[0]
+	if f.countLoggedVotes() != expectedCount || len(f.strays.charges[key]) > 0 || f.CountStrayVotes(key) != shownCount {
+		t.Fatalf("the log has %d aggregates, and key %d has %d charges and %d stray votes, expected %d, 0 and %d",
+			f.countLoggedVotes(), key, len(f.strays.charges[key]), f.CountStrayVotes(key), expectedCount, shownCount)
+	}
+	f.mustExpireVotes(blocks, expiredHeight+1)
+	if f.index.validatorsWithVotes.Has(key) {
+		t.Fatalf("key %d has its own index entries, expected none", key)
+	}
+}
+
+func TestExpiredAggregatesAreComparedAlsoAfterARestartAndAnExpiry(t *testing.T) {
+	for _, signerCount := range []int{2, maxSeparateSigners + 1} {
+		f, blocks := newExpiryFixture(t)
+		f.mustExpireVotes(blocks, expiredHeight)
+		signers := listSigners(signerCount)
+		requireNoError(t, f.AddClientVotes(signVotes(newLink(10, 11, 1), signers...), "client"))
+		f.mustExpireVotes(blocks, expiredHeight+1)
+		f.reopenFiles()
+		f.SetExpiredHeight(blocks, expiredHeight+1)
+		requireNoError(t, f.AddClientVotes(signVotes(newLink(10, 11, 2), signers...), "client"))
+		f.requireOffenders(signers...)
 	}
 }
 

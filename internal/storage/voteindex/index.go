@@ -159,10 +159,11 @@ func (x *voteIndex) collectEvidence(conflicting *entry, offenders types.Bitmap, 
 	return fmt.Errorf("%w: no logged aggregate for link %v has an indexed signer", recordlog.ErrDamaged, conflicting.link)
 }
 
-// insertVotes indexes the inspected aggregate, which is logged at location.
-func (x *voteIndex) insertVotes(found *finding, hasPermit bool, location recordlog.Location) error {
-	link, keepsOrder := &found.votes.Link, hasPermit
-	if hasPermit && !found.isLinkCertified {
+// insertVotes indexes the inspected aggregate, which is logged at location. With sharesEntry, all its signers
+// get one entry among the certified links, unless it conflicts with one of those.
+func (x *voteIndex) insertVotes(found *finding, sharesEntry bool, location recordlog.Location) error {
+	link, keepsOrder := &found.votes.Link, sharesEntry
+	if sharesEntry && !found.isLinkCertified {
 		err := x.certified.visitConflicts(link, acceptAnySigners, func(*entry) bool {
 			keepsOrder = false
 			return false

@@ -169,8 +169,7 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 		return err
 	}
 	isNew := len(found.newSigners) > 0 || (origin == Permitted && !found.isRoundCertified)
-	isExpired := origin != Permitted && s.isExpired(&votes.Link)
-	found.isRoundCertified = found.isRoundCertified || isExpired
+	found.isRoundCertified = found.isRoundCertified || (origin != Permitted && s.isExpired(&votes.Link))
 	var quotaErr error
 	// Peers show late votes for certified links in every view, but a client's may exist nowhere else.
 	if origin == Unsolicited && (client != "" || (isNew && !found.isLinkCertified)) {
@@ -184,10 +183,6 @@ func (s *Slasher) addVotesOnce(votes *types.Aggregate, origin Origin, client str
 	if !isNew {
 		return quotaErr
 	}
-	// Anybody can show an old certificate again, which would take an entry for each signer. The archive nodes index it.
-	if isExpired && !found.isLinkCertified && votes.Signers.Count() > 1 {
-		return cmp.Or(s.poolAllEvidence(found), quotaErr)
-	}
 	location, err := s.votes.appendRecord(&voteRecord{hasPermit: origin == Permitted, votes: *votes})
 	if err != nil {
 		return err
@@ -200,7 +195,7 @@ func (s *Slasher) indexVotes(found *finding, hasPermit bool, location recordlog.
 	if err := s.poolAllEvidence(found); err != nil {
 		return err
 	}
-	if err := s.index.insertVotes(found, hasPermit, location); err != nil {
+	if err := s.index.insertVotes(found, hasPermit || s.mayBeExpiredCertificate(found.votes), location); err != nil {
 		return err
 	}
 	if s.uncheckpointedCount++; s.uncheckpointedCount >= s.checkpointInterval {
