@@ -353,6 +353,12 @@ type EvidenceResult struct {
 	Penalties []Penalty `json:"penalties,omitempty"`
 }
 
+// ForkReportResult answers a valid fork report.
+type ForkReportResult struct {
+	// IsHalted is false if the fork is so old that its offenders risk less than a third of the stake.
+	IsHalted bool `json:"halted"`
+}
+
 // EvidenceResponse has one result per element of the request, in order.
 type EvidenceResponse struct {
 	Votes    []EvidenceResult `json:"votes"`

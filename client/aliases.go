@@ -25,6 +25,7 @@ type (
 	EvidenceRequest  = apitypes.EvidenceRequest
 	EvidenceResponse = apitypes.EvidenceResponse
 	EvidenceResult   = apitypes.EvidenceResult
+	ForkReportResult = apitypes.ForkReportResult
 	FinalizedBlock   = apitypes.FinalizedBlock
 	Lookup           = apitypes.Lookup
 	LookupRequest    = apitypes.LookupRequest

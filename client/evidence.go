@@ -22,6 +22,19 @@ func (c *Client) SubmitEvidence(ctx context.Context, submission EvidenceRequest)
 	return &EvidenceResponse{Votes: votes, Evidence: evidence}, nil
 }
 
+// SubmitForkReport shows report to a node, which halts and passes the fork on. SubmitEvidence takes its evidence.
+func (c *Client) SubmitForkReport(ctx context.Context, report *types.ForkReport) (result *ForkReportResult, err error) {
+	body, err := json.Marshal(report.OmitSetProofs())
+	if err != nil {
+		return nil, err
+	}
+	err = c.retry(ctx, func(current *attempt) (err error) {
+		result, err = fetchJSON[ForkReportResult](ctx, c.nodePool, current, request{path: "/v1/fork-report", body: body})
+		return err
+	})
+	return result, err
+}
+
 // submitDocuments sends documents in order. After a retryable result it resumes from that document.
 func submitDocuments[T any](ctx context.Context, c *Client, documents []T, buildRequest func([]T) EvidenceRequest) ([]EvidenceResult, error) {
 	results := make([]EvidenceResult, 0, len(documents))

@@ -66,6 +66,13 @@ func (r *ForkReport) listFinalizingSigners() (first, second Bitmap) {
 	return getSigners(&r.Branches[0]), getSigners(&r.Branches[1]).Subtract(added)
 }
 
+// OmitSetProofs returns a copy without what a node can prove from its own history.
+func (r *ForkReport) OmitSetProofs() *ForkReport {
+	short := *r
+	short.Eras, short.Steps, short.ProofsOfPossession = nil, nil, nil
+	return &short
+}
+
 // ListSigners returns the signers of the aggregates from which Offenders follow.
 func (r *ForkReport) ListSigners() (signers Bitmap) {
 	for index := range r.Evidence {

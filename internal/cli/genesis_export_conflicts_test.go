@@ -292,6 +292,27 @@ func TestSuccessorPenalizesAnOffenseThatNoBlockRecords(t *testing.T) {
 	}
 }
 
+func TestSuccessorPenalizesVotesForRoundsBeforeTheFork(t *testing.T) {
+	for name, origins := range map[string][2]voteindex.Origin{
+		"two stray votes": {voteindex.Unsolicited, voteindex.Recorded}, "a stray vote and a certificate": {voteindex.Permitted, voteindex.Recorded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &forkFixture{Fork: newFork(t, forktest.Scenario{Common: make([]forktest.Step, 5), First: []forktest.Step{{}}, Second: []forktest.Step{{}}}), t: t}
+			writeBranchHomes(t, f.Fork)
+			evidence := f.SignDoubleVote(2, 4)
+			for index, votes := range []types.Aggregate{evidence.First, evidence.Second} {
+				f.writeSlasher(fmt.Sprint("side", index), func(slasher *voteindex.Slasher) error { return slasher.AddVotes(votes, origins[index]) })
+			}
+			if origins[0] == voteindex.Unsolicited {
+				// An earlier release kept an old aggregate only among the votes that wait for a block.
+				testnet.Must(0, os.Remove("side0/data/slasher/votes.log"))
+			}
+			genesis := readExportedGenesis(testnet.Must(f.exportBlock(0, 5, "")))
+			apitest.AssertEqual(t, "penalties", genesis.TreasuryBalance-f.Genesis.TreasuryBalance, 2010_00)
+		})
+	}
+}
+
 func TestEqualPaymentsOfDifferentBranchesAreConflicts(t *testing.T) {
 	for _, hasEarlierRejection := range []bool{true, false} {
 		t.Run(fmt.Sprint("rejection before the fork point ", hasEarlierRejection), func(t *testing.T) {

@@ -5,11 +5,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"marlowe.example/marrow/internal/cli/app"
-	"marlowe.example/marrow/internal/cli/proofcmd"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -56,14 +54,20 @@ func TestOldForkDisputesReceiptsUnlessANodeRuns(t *testing.T) {
 	apitest.AssertEqual(t, "disputed height online", testnet.Must(online.FindDisputedHeight(t.Context(), network.Genesis, 5)), 0)
 }
 
-func TestForkReportWithoutEvidenceIsNotSubmitted(t *testing.T) {
+func TestForkReportWithoutEvidenceReachesTheNode(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	network := apitest.NewNetwork(t, testnet.Config{UseRealBLS: true})
+	f := &reportingFixture{t, network, network.AddNode(apitest.Options{})}
+	proof := network.FinalizeBlock().Proof
 	report := types.ForkReport{
-		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion},
+		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: network.GenesisHash},
 		LacksEvidence:  true, Offenders: []types.NodeID{1}, Evidence: []types.Evidence{}, Branches: []types.FinalityProof{},
 	}
 	path := filepath.Join(t.TempDir(), "fork-report.json")
 	testnet.Must(0, os.WriteFile(path, testnet.Must(json.Marshal(report)), 0o600))
-	if err := new(proofcmd.EvidenceFiles).AddFile(path); err == nil || !strings.Contains(err.Error(), "without conflicting votes") {
-		t.Errorf("error is %v, expected one about a report without conflicting votes", err)
-	}
+	f.runCommand(app.ExitFailure, "evidence submit "+path)
+	report.Branches = []types.FinalityProof{*proof, *proof}
+	testnet.Must(0, os.WriteFile(path, testnet.Must(json.Marshal(report)), 0o600))
+	f.runCommand(app.ExitSuccess, "evidence submit "+path)
+	apitest.AssertEqual(t, "the node's report", f.node.GetForkReport(), &report)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -24,8 +25,10 @@ type Exclusions struct {
 	// Penalized keys lose their deposits to the treasury. Those of Removed keys return
 	// to their members.
 	Penalized, Removed types.Bitmap
-	// Kept validators remain although they have left in a discarded block.
+	// Kept validators remain although they have left in a discarded block, or are only pending.
 	Kept types.Bitmap
+	// Added validators follow the remaining ones. Their deposits come from their members' accounts 0.
+	Added []types.GenesisValidator
 	// OwnerKeys, by member name, replace the owner keys of the exported state.
 	OwnerKeys map[string]types.PublicKey
 	// ConvictedKeys have signed conflicting votes. They can include keys that only a discarded block has registered.
@@ -40,10 +43,15 @@ func (e *Exclusions) AddRevocations(registry *Registry, revocations Revocations)
 		v := &registry.Validators[index]
 		if keyHolder, isSlashed := revocations.resolveValidator(registry, v, e.Kept); isSlashed && v.Deposit() > 0 {
 			e.Penalized.Add(v.Index)
-		} else if keyHolder == nil && v.Status == StatusActive {
+		} else if keyHolder == nil && e.isCandidate(v) {
 			e.Removed.Add(v.Index)
 		}
 	}
+}
+
+// isCandidate reports whether v runs the successor unless it is penalized or removed.
+func (e *Exclusions) isCandidate(v *Validator) bool {
+	return v.Status == StatusActive || (v.Status == StatusPending && v.Bonded > 0 && e.Kept.Has(v.Index))
 }
 
 // ExportGenesis returns the genesis of a network that continues from the committed
@@ -65,9 +73,11 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 	genesis.Version, genesis.Members, genesis.DecryptionKeys, genesis.OwnerHolders = types.GenesisVersion, nil, nil, nil
 	var credits map[string]uint64
 	genesis.Validators, credits = registry.exportValidators(exclusions)
-	if err := registry.checkKeptValidators(exclusions); err != nil {
+	retiredKeys := l.listRetiredVoteKeys(exclusions, genesis.Validators)
+	if err := cmp.Or(registry.checkKeptValidators(exclusions), registry.checkAddedValidators(exclusions.Added, retiredKeys)); err != nil {
 		return nil, err
 	}
+	genesis.Validators = append(genesis.Validators, exclusions.Added...)
 
 	hasher := sha256.New()
 	writer := bufio.NewWriter(io.MultiWriter(output, hasher))
@@ -78,7 +88,9 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 		if err != nil {
 			return nil, err
 		}
-		balances[0] += credits[member.Name]
+		if balances[0], err = deductDeposits(balances[0]+credits[member.Name], member.Name, exclusions.Added, genesis.Decimals); err != nil {
+			return nil, err
+		}
 		exported := types.GenesisMember{
 			Name: member.Name, OwnerKey: member.OwnerKey, PaymentKeys: member.PaymentKeys,
 			AccountCount: member.AccountCount, Restrictions: member.Restrictions,
@@ -112,7 +124,7 @@ func (l *Ledger) ExportGenesis(exclusions Exclusions, output io.Writer) (*types.
 		GenesisHash: l.genesis.Hash(), Height: registry.Height, BalancesHash: types.Hash(hasher.Sum(nil)),
 		Observers:            registry.exportObservers(&exclusions.revocations),
 		TreasuryAccountCount: treasury.AccountCount, TreasuryPaymentKeys: treasury.PaymentKeys, TreasuryRestrictions: treasury.Restrictions,
-		RetiredVoteKeys: l.listRetiredVoteKeys(exclusions, genesis.Validators),
+		RetiredVoteKeys: retiredKeys,
 	}
 	genesis.ArchiveNodes = registry.exportArchiveNodes(genesis)
 	return genesis, nil
@@ -124,12 +136,39 @@ func (r *Registry) checkKeptValidators(exclusions Exclusions) error {
 		removed.Add(r.FindDepositHolder(key).Index)
 	}
 	for index := range exclusions.Kept.All() {
-		if v := r.FindValidator(index); v == nil || v.Status != StatusActive || removed.Has(index) {
-			return fmt.Errorf("validator %d cannot be kept: it is not active at height %d, is an offender, "+
+		if v := r.FindValidator(index); v == nil || !exclusions.isCandidate(v) || removed.Has(index) {
+			return fmt.Errorf("validator %d cannot be kept: it is not active or pending with a deposit at height %d, is an offender, "+
 				"has no agreed keys, or is in --remove-validator", index, r.Height)
 		}
 	}
 	return nil
+}
+
+func (r *Registry) checkAddedValidators(added []types.GenesisValidator, retiredKeys []bls.PublicKey) error {
+	for _, v := range added {
+		switch {
+		case r.FindMember(v.Member) == nil:
+			return fmt.Errorf("--add-validator names %q, which is no member at height %d", v.Member, r.Height)
+		case slices.Contains(retiredKeys, v.Key):
+			return fmt.Errorf("the vote key that --add-validator gives %s is retired: create a new home with 'marrow init'", v.Member)
+		}
+	}
+	return nil
+}
+
+// deductDeposits returns what the deposits of member among added leave of balance.
+func deductDeposits(balance uint64, member string, added []types.GenesisValidator, decimals uint8) (uint64, error) {
+	for _, v := range added {
+		if v.Member != member {
+			continue
+		}
+		if v.Deposit > balance {
+			return 0, fmt.Errorf("--add-validator needs a deposit of %s, but account 0 of %s has %s left",
+				types.FormatAmount(v.Deposit, decimals), member, types.FormatAmount(balance, decimals))
+		}
+		balance -= v.Deposit
+	}
+	return balance, nil
 }
 
 // listRetiredVoteKeys returns, sorted, the vote keys that are not those of successors. It omits the keys of
@@ -166,7 +205,7 @@ func (r *Registry) exportValidators(exclusions Exclusions) (validators []types.G
 		switch v := &r.Validators[index]; {
 		case penalized.Has(v.Index):
 			credits[types.TreasuryMember] += v.Deposit()
-		case removed.Has(v.Index) || v.Status != StatusActive:
+		case removed.Has(v.Index) || !exclusions.isCandidate(v):
 			credits[v.Member] += v.Deposit()
 		default:
 			credits[v.Member] += v.Deposit() - v.Bonded

@@ -22,3 +22,16 @@ func (n *node) SubmitEvidence(ctx context.Context, sender string, votes []types.
 		n.replica.Enforcer.Submit(sender, votes, evidence, respond)
 	})
 }
+
+// SubmitForkReport implements api.Node.
+func (n *node) SubmitForkReport(ctx context.Context, report *types.ForkReport) (isHalted bool, refusal, err error) {
+	type verdict struct {
+		isHalted bool
+		refusal  error
+	}
+	result, err := callOnLoop(ctx, n.loop, wire.PriorityBackground, func(respond func(verdict)) {
+		forks := n.replica.Forks
+		forks.ExamineReport(report, func(refusal error) { respond(verdict{forks.HasVerifiedHalt(), refusal}) })
+	})
+	return result.isHalted, result.refusal, err
+}

@@ -78,3 +78,8 @@ func (f *NodeKeyFlags) ReadKeys(isObserver bool) (keys *NodeKeys, err error) {
 	}
 	return keys, nil
 }
+
+// ReadValidatorKeyFile reads a file like --node-keys for a validator.
+func ReadValidatorKeyFile(path string) (*NodeKeys, error) {
+	return (&NodeKeyFlags{path: path}).ReadKeys(false)
+}

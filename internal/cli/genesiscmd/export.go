@@ -33,7 +33,7 @@ type genesisExport struct {
 	blockHash                         types.Hash
 	removed, kept                     []uint
 	home, reportPath, outputDirectory string
-	otherHomes, receiptPaths          []string
+	otherHomes, receiptPaths, added   []string
 
 	// sources are those of home and of otherHomes.
 	sources []*successor.Source
@@ -59,7 +59,9 @@ func NewExportGenesisCommand(a *app.App) (command *cobra.Command) {
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
 		e.addOwnerKey)
 	flags.UintSliceVar(&e.removed, "remove-validator", nil, "return the deposits of these validator `INDEXES`, which will not run the successor")
-	flags.UintSliceVar(&e.kept, "keep-validator", nil, "keep these validator `INDEXES` although they have left in a discarded block")
+	flags.UintSliceVar(&e.kept, "keep-validator", nil, "keep these validator `INDEXES` although they have left in a discarded block, or are pending")
+	flags.StringArrayVar(&e.added, "add-validator", nil,
+		"`MEMBER,DEPOSIT,HOST:PORT,FILE` of a new validator, where FILE has the output of 'marrow keys show HOME' (repeatable)")
 	flags.Func("block-hash", "fail unless the block at --height has this `HASH`; required for a disputed block", func(text string) error {
 		return e.blockHash.UnmarshalText([]byte(text))
 	})
@@ -130,6 +132,9 @@ func addValidatorIndexes(validators *types.Bitmap, flagName string, indexes []ui
 // completeOptions checks the flags against the fork report and the home.
 func (e *genesisExport) completeOptions() error {
 	if err := cmp.Or(addValidatorIndexes(&e.options.Removed, "remove-validator", e.removed), addValidatorIndexes(&e.options.Kept, "keep-validator", e.kept)); err != nil {
+		return err
+	}
+	if err := e.parseAddedValidators(); err != nil {
 		return err
 	}
 	disputedHeight, err := e.applyReport()

@@ -34,8 +34,16 @@ type EvidenceFiles struct {
 	request client.EvidenceRequest
 	// votePaths and evidencePaths name the file of each element of request.
 	votePaths, evidencePaths []string
+	reports                  []reportFile
 	// headers has one element per file.
 	headers []types.DocumentHeader
+}
+
+// reportFile is a fork report, and then the node's answer to it.
+type reportFile struct {
+	report *types.ForkReport
+	File   string `json:"file"`
+	*client.ForkReportResult
 }
 
 func (f *EvidenceFiles) AddFile(path string) error {
@@ -50,10 +58,9 @@ func (f *EvidenceFiles) AddFile(path string) error {
 		f.request.Votes, f.votePaths = append(f.request.Votes, document.Vote.Aggregate), append(f.votePaths, path)
 	case document.Evidence != nil:
 		header, records = document.Evidence.DocumentHeader, []types.Evidence{document.Evidence.Evidence}
-	case document.ForkReport != nil && len(document.ForkReport.Evidence) == 0:
-		return fmt.Errorf("%s is a fork report without conflicting votes, so no ledger can penalize its offenders; a successor network removes them", path)
 	case document.ForkReport != nil:
 		header, records = document.ForkReport.DocumentHeader, document.ForkReport.Evidence
+		f.reports = append(f.reports, reportFile{report: document.ForkReport, File: path})
 	default:
 		return fmt.Errorf("%s is a receipt, expected a vote, an evidence record or a fork report", path)
 	}
@@ -75,15 +82,28 @@ func submitEvidence(ctx context.Context, a *app.App, paths []string) error {
 				return fmt.Errorf("%s: %w", paths[index], err)
 			}
 		}
+		// The reports come first, since an old fork halts no node once its offenders are penalized.
+		for index := range files.reports {
+			var err error
+			file := &files.reports[index]
+			if file.ForkReportResult, err = c.SubmitForkReport(ctx, file.report); err != nil {
+				return fmt.Errorf("%s: %w", file.File, err)
+			}
+			if file.IsHalted {
+				a.PrintNote("%s: the node has halted, and passes the fork on to its peers", file.File)
+			} else {
+				a.PrintNote("%s: the node keeps running, since the fork is older than the unbonding period", file.File)
+			}
+		}
 		response, err := c.SubmitEvidence(ctx, files.request)
 		if err != nil {
 			return err
 		}
-		return reportEvidenceResults(a, slices.Concat(files.votePaths, files.evidencePaths), slices.Concat(response.Votes, response.Evidence))
+		return reportEvidenceResults(a, files.reports, slices.Concat(files.votePaths, files.evidencePaths), slices.Concat(response.Votes, response.Evidence))
 	})
 }
 
-func reportEvidenceResults(a *app.App, paths []string, answers []client.EvidenceResult) error {
+func reportEvidenceResults(a *app.App, reports []reportFile, paths []string, answers []client.EvidenceResult) error {
 	type fileResult struct {
 		File string `json:"file"`
 		client.EvidenceResult
@@ -95,7 +115,11 @@ func reportEvidenceResults(a *app.App, paths []string, answers []client.Evidence
 			refusals = append(refusals, fmt.Errorf("%s: %w", paths[index], answer.Error))
 		}
 	}
-	return errors.Join(append(refusals, a.PrintResult(map[string]any{"results": results}, func() {
+	output := map[string]any{"results": results}
+	if len(reports) > 0 {
+		output["fork_reports"] = reports
+	}
+	return errors.Join(append(refusals, a.PrintResult(output, func() {
 		for index, answer := range answers {
 			a.PrintLine("%s: %s", paths[index], describeEvidenceResult(answer))
 		}

@@ -3,21 +3,27 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/slashing/enforcer"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
 const (
 	// maxEvidenceCommas allows for the 12 values of each evidence record.
 	maxEvidenceCommas = 12 * apitypes.MaxDocumentsPerRequest
-	evidenceTimeout   = 30 * time.Second
+	// maxForkReportCommas also allows for the steps of a report.
+	maxForkReportCommas = 1 << 16
+	evidenceTimeout     = 30 * time.Second
 )
 
 var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
@@ -25,7 +31,18 @@ var problemCodeByVerdict = map[enforcer.Status]apitypes.Code{
 	enforcer.StatusQuotaExceeded: apitypes.CodeVoteQuotaExceeded,
 	enforcer.StatusNotReady:      apitypes.CodeNotReady,
 	enforcer.StatusUnreplicated:  apitypes.CodeNotReady,
+	enforcer.StatusUndecided:     apitypes.CodeNotReady,
 	enforcer.StatusBusy:          apitypes.CodeOverloaded,
+}
+
+type evidenceServer struct {
+	*Server
+	// reportPermit lets one fork report at a time wait for its verification, so that forged ones do not delay evidence.
+	reportPermit *semaphore.Weighted
+}
+
+func newEvidenceServer(s *Server) *evidenceServer {
+	return &evidenceServer{s, semaphore.NewWeighted(1)}
 }
 
 func (s *evidenceServer) submitEvidence(r *http.Request, input *apitypes.EvidenceRequest) (*apitypes.EvidenceResponse, error) {
@@ -122,6 +139,26 @@ func (s *evidenceServer) exportEvidence(ctx context.Context, input *validatorInp
 		return nil, err
 	}
 	return s.config.Prover.WithBlockReader(s.config.History.ReadBlock).BuildEvidenceRecord(input.FromEra, votes.Evidence[validator.Penalty.EvidenceIndex])
+}
+
+func (s *evidenceServer) submitForkReport(r *http.Request, report *types.ForkReport) (*apitypes.ForkReportResult, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
+	defer cancel()
+	if err := s.reportPermit.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.reportPermit.Release(1)
+	// A client that disconnects must not free the permit while its report is being verified.
+	isHalted, refusal, err := s.config.Node.SubmitForkReport(context.WithoutCancel(ctx), report)
+	switch {
+	case err != nil:
+		return nil, err
+	case errors.Is(refusal, voteindex.ErrUnknownEra):
+		return nil, apitypes.NewProblem(apitypes.CodeNotReady, "%.300v", refusal)
+	case refusal != nil:
+		return nil, apitypes.NewProblem(apitypes.CodeInvalidEvidence, "verify the fork report: %.300v", refusal)
+	}
+	return &apitypes.ForkReportResult{IsHalted: isHalted}, nil
 }
 
 func (s *evidenceServer) getForkReport(context.Context, *noInput) (*types.ForkReport, error) {

@@ -21,6 +21,8 @@ type Node interface {
 	GetForkReport() *types.ForkReport
 	// SubmitEvidence calls enforcer.Submit on the loop and waits for its verdicts.
 	SubmitEvidence(ctx context.Context, sender string, votes []types.Aggregate, evidence []types.Evidence) ([]enforcer.Verdict, error)
+	// SubmitForkReport calls forkwatch.ExamineReport on the loop. refusal is its error.
+	SubmitForkReport(ctx context.Context, report *types.ForkReport) (isHalted bool, refusal, err error)
 }
 
 // VoteLog is the reading side of voteindex.Log.

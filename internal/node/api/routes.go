@@ -28,12 +28,11 @@ type (
 	registryServer struct{ *Server }
 	blockServer    struct{ *Server }
 	entryServer    struct{ *Server }
-	evidenceServer struct{ *Server }
 )
 
 func (s *Server) registerRoutes() {
 	status, outcomes, balances, registry := &statusServer{s}, &outcomeServer{s}, &balanceServer{s}, &registryServer{s}
-	blocks, entries, evidence, feeds := &blockServer{s}, &entryServer{s}, &evidenceServer{s}, newFeedServer(s)
+	blocks, entries, evidence, feeds := &blockServer{s}, &entryServer{s}, newEvidenceServer(s), newFeedServer(s)
 	p, schemas := &s.policies, s.api.OpenAPI().Components.Schemas
 	schemas.RegisterTypeAlias(reflect.TypeFor[json.RawMessage](), reflect.TypeFor[types.FinalityProof]())
 
@@ -80,6 +79,7 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.pointRead, "export-evidence", "/v1/evidence/{validator}", "The evidence record that a penalty cites"}, evidence.exportEvidence)
 	registerGet(s, route{p.latestPoint, "list-penalties", "/v1/penalties", "All penalties"}, evidence.listPenalties)
 	registerGet(s, route{p.status, "get-fork-report", "/v1/fork-report", "The fork report"}, evidence.getForkReport)
+	registerJSONPost(s, route{p.evidence, "submit-fork-report", "/v1/fork-report", "Show a fork report to the node"}, maxForkReportCommas, evidence.submitForkReport)
 
 	entryType := reflect.TypeFor[apitypes.Entry]()
 	statementTypes := []reflect.Type{reflect.TypeFor[apitypes.StatementOpening](), entryType, reflect.TypeFor[apitypes.StatementClosing]()}

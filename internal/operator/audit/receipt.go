@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -113,9 +113,7 @@ func findConflictingProof(history *blockstore.View, header *types.Header) (*type
 func (a *Auditor) buildStepReport(proofs *prover.Prover, own *types.FinalityProof, fromEra uint64, step *types.ProofStep) (*types.ForkReport, error) {
 	trusted, trustedErr := proofs.ReadSet(fromEra)
 	set, setErr := proofs.ReadSet(own.Header.Era())
-	firstSteps, firstErr := proofs.ProveSet(0, fromEra, math.MaxInt)
-	lastSteps, lastErr := proofs.ProveSet(fromEra, own.Header.Era(), math.MaxInt)
-	if err := errors.Join(trustedErr, setErr, firstErr, lastErr); err != nil {
+	if err := errors.Join(trustedErr, setErr); err != nil {
 		return nil, err
 	}
 	addedKeys := slices.DeleteFunc(slices.Clone(step.Keys), func(added types.AddedKey) bool {
@@ -125,11 +123,10 @@ func (a *Auditor) buildStepReport(proofs *prover.Prover, own *types.FinalityProo
 		DocumentHeader: types.DocumentHeader{Type: types.ForkReportType, Version: types.DocumentVersion, GenesisHash: a.Genesis.Hash()},
 		Branches:       []types.FinalityProof{*own, {Justification: types.Justification{Header: step.Header, Certificates: []types.Aggregate{step.Votes}}}},
 		StepBranch:     &types.StepBranch{FromEra: fromEra, Keys: addedKeys},
-		Steps:          slices.Concat(firstSteps, lastSteps),
 	}
 	err := report.Summarize(a.Genesis, set)
 	if err == nil {
-		report.ProofsOfPossession, err = proofs.ListProofsOfPossession(report.ListSigners())
+		err = voteindex.AttachSetProofs(proofs, report)
 	}
 	return report, err
 }

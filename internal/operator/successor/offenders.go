@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
@@ -57,19 +58,54 @@ func (b *Branches) collectVotes(reports []*types.ForkReport, keys types.Register
 	return votes, nil
 }
 
-// readSlasherVotes returns the halves of the evidence that the source's node has pooled, and the
-// votes that it has logged for targets from minRound on.
+func (s *Source) getSlasherDirectory() string {
+	return filepath.Join(s.home.DataDirectory(), replica.SlasherDirectory)
+}
+
+// readSlasherVotes returns the halves of the evidence that the source's node has pooled, and all other votes that it
+// holds, except those with a permit for a target below minRound.
 func (s *Source) readSlasherVotes(keys types.RegisteredKeys, minRound uint64) (evidence, logged []keyedVotes, _ error) {
-	directory := filepath.Join(s.home.DataDirectory(), replica.SlasherDirectory)
-	records, err := voteindex.ReadPooledEvidence(s.FS, directory)
+	directory := s.getSlasherDirectory()
+	records, strayVotes, pendingErr := voteindex.ReadPending(s.FS, directory)
 	for _, record := range records {
 		evidence = append(evidence, s.attachKeys(keys, record.First, record.Second)...)
 	}
-	return evidence, logged, cmp.Or(err, voteindex.VisitLoggedVotes(s.FS, directory, func(votes types.Aggregate) {
-		if votes.Link.Target.Round >= minRound {
+	checkedVotes, checkErr := enforcer.ReadCheckedVotes(s.FS, directory)
+	logged = s.attachKeys(keys, slices.Concat(strayVotes, checkedVotes)...)
+	logErr := voteindex.VisitLoggedVotes(s.FS, directory, func(votes types.Aggregate, hasPermit bool) {
+		if !hasPermit || votes.Link.Target.Round >= minRound {
 			logged = append(logged, s.attachKeys(keys, votes)...)
 		}
-	}))
+	})
+	return evidence, logged, cmp.Or(pendingErr, checkErr, logErr)
+}
+
+// findAllOffenders compares votes with each other, and with the votes of sources that readSlasherVotes has omitted.
+// Those are as many as the blocks, so it holds only a chunk of them at a time.
+func (b *Branches) findAllOffenders(
+	votes []keyedVotes, sources []*Source, keys types.RegisteredKeys, minRound uint64,
+) (map[bls.PublicKey]bool, error) {
+	const chunkSize = 1 << 16
+	offenders := findOffenders(b.sources[0], votes)
+	earlyVotes := slices.DeleteFunc(slices.Clone(votes), func(v keyedVotes) bool { return v.Link.Source.Round >= minRound })
+	var chunk []keyedVotes
+	compareChunk := func() {
+		maps.Copy(offenders, findOffenders(b.sources[0], append(chunk, earlyVotes...)))
+		chunk = chunk[:0]
+	}
+	for _, source := range sources {
+		if err := voteindex.VisitLoggedVotes(source.FS, source.getSlasherDirectory(), func(logged types.Aggregate, hasPermit bool) {
+			if hasPermit && logged.Link.Target.Round < minRound && len(earlyVotes) > 0 {
+				if chunk = append(chunk, source.attachKeys(keys, logged)...); len(chunk) == chunkSize {
+					compareChunk()
+				}
+			}
+		}); err != nil {
+			return nil, fmt.Errorf("read the slasher of %s: %w", source.home.Directory, err)
+		}
+	}
+	compareChunk()
+	return offenders, nil
 }
 
 // hasCopyOfOwnTip reports whether another home has the last block of the first source.
@@ -132,7 +168,10 @@ func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry)
 			votes = slices.Concat(votes, evidence, logged)
 		}
 	}
-	offenderKeys := findOffenders(b.sources[0], votes)
+	offenderKeys, err := b.findAllOffenders(votes, b.sources[1:], registry.Keys, base.SourceRound)
+	if err != nil {
+		return err
+	}
 	options.Penalized, options.ConvictedKeys = b.revocations.FindLiableValidators(registry, offenderKeys), slices.Collect(maps.Keys(offenderKeys))
 	for _, report := range options.Reports {
 		if offenders := types.NewBitmap(report.Offenders...); report.LacksEvidence {
@@ -142,12 +181,17 @@ func (b *Branches) excludeOffenders(options *Options, registry *ledger.Registry)
 		}
 	}
 	options.AddRevocations(registry, b.revocations)
+	var ownSources []*Source
 	if !b.hasCopyOfOwnTip() {
 		// No other slasher has logged the latest votes of this branch.
-		ownEvidence = slices.Concat(votes, ownEvidence, ownLogged)
+		ownEvidence, ownSources = slices.Concat(votes, ownEvidence, ownLogged), b.sources
+	}
+	ownKeys, err := b.findAllOffenders(ownEvidence, ownSources, registry.Keys, base.SourceRound)
+	if err != nil {
+		return err
 	}
 	// A penalty that only this member can derive would give it another genesis than the others.
-	convicted := b.revocations.FindLiableValidators(registry, findOffenders(b.sources[0], ownEvidence))
+	convicted := b.revocations.FindLiableValidators(registry, ownKeys)
 	if missing := convicted.Subtract(options.Penalized); len(missing) > 0 {
 		return fmt.Errorf("only %s has the evidence against the validators %v: give every member a copy of its genesis* and data, "+
 			"and pass that as a further --other-home", b.sources[0].home.Directory, slices.Collect(missing.All()))

@@ -82,7 +82,7 @@ func Export(ctx context.Context, branches *Branches, options *Options, outputDir
 	}
 	if len(genesis.Validators) == 0 {
 		return nil, fmt.Errorf("every validator that is active at height %d is penalized or removed: "+
-			"if a discarded block has removed some that will run the successor, pass them as --keep-validator", options.Height)
+			"if a discarded block has removed some that will run the successor, pass them as --keep-validator; otherwise pass new ones as --add-validator", options.Height)
 	}
 	if genesis.Time, err = selectStartTime(options, source.Genesis.SlotEnd(e.header.Slot)); err != nil {
 		return nil, err

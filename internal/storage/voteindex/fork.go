@@ -124,16 +124,60 @@ func BuildForkReport(genesis *types.Genesis, scheme bls.Scheme, history ProvenHi
 	if err := report.Summarize(genesis, set); err != nil {
 		return nil, err
 	}
-	if report.Steps, err = history.ProveSet(0, set.Era(), math.MaxInt); err != nil {
-		return nil, err
-	}
-	if report.ProofsOfPossession, err = history.ListProofsOfPossession(report.ListSigners()); err != nil {
+	if err := AttachSetProofs(history, report); err != nil {
 		return nil, err
 	}
 	if _, err := verify.VerifyOwnForkReport(genesis, scheme, report); err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// AttachSetProofs replaces the proofs of the validator sets and keys of a summarized report by those of history.
+func AttachSetProofs(history ProvenHistory, report *types.ForkReport) error {
+	var fromEra uint64
+	var firstSteps []types.ProofStep
+	var firstErr error
+	if report.StepBranch != nil {
+		fromEra = report.StepBranch.FromEra
+		firstSteps, firstErr = history.ProveSet(0, fromEra, math.MaxInt)
+	}
+	lastSteps, lastErr := history.ProveSet(fromEra, report.Era, math.MaxInt)
+	proofs, proofsErr := history.ListProofsOfPossession(report.ListSigners())
+	report.Eras, report.Steps, report.ProofsOfPossession = nil, slices.Concat(firstSteps, lastSteps), proofs
+	return errors.Join(firstErr, lastErr, proofsErr)
+}
+
+// ErrUnknownEra reports a fork report whose validator set the history lacks.
+var ErrUnknownEra = errors.New("the node lacks the validator set of the fork report")
+
+// VerifyShownReport verifies an untrusted report under the sets of history, and returns a copy with its proofs of those.
+// The report's own proofs do not count: keys that are paid out can sign a chain of sets up to any era.
+func VerifyShownReport(genesis *types.Genesis, scheme bls.Scheme, history ProvenHistory, shown *types.ForkReport) (*types.ForkReport, error) {
+	set, err := history.ReadSet(shown.Era)
+	if err != nil {
+		return nil, fmt.Errorf("%w, which is that of era %d: %w", ErrUnknownEra, shown.Era, err)
+	}
+	report := new(*shown)
+	if err := report.Summarize(genesis, set); err != nil {
+		return nil, err
+	}
+	if step := report.StepBranch; step != nil && step.FromEra > report.Era {
+		return nil, fmt.Errorf("from_era is %d, expected at most the era %d", step.FromEra, report.Era)
+	}
+	// A forged proof fails before the steps from genesis are verified.
+	for index := range report.Branches {
+		if index == 0 || report.StepBranch == nil {
+			if err := verifyProof(scheme, genesis.Hash(), set, &report.Branches[index]); err != nil {
+				return nil, fmt.Errorf("branch %d: %w", index, err)
+			}
+		}
+	}
+	if err := AttachSetProofs(history, report); err != nil {
+		return nil, err
+	}
+	_, err = verify.VerifyOwnForkReport(genesis, scheme, report)
+	return report, err
 }
 
 // removeCommonAncestors returns the proof of the first block of proof that history

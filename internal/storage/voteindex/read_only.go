@@ -11,20 +11,22 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// ReadPooledEvidence returns every record that the stopped slasher in directory has pooled, including
-// those that a block has recorded since. It modifies no file.
-func ReadPooledEvidence(fs vfs.FS, directory string) (records []types.Evidence, _ error) {
+// ReadPending returns every evidence record and stray vote that has waited for a block in the stopped slasher in
+// directory, including those that a block has recorded since. It modifies no file.
+func ReadPending(fs vfs.FS, directory string) (records []types.Evidence, strayVotes []types.Aggregate, _ error) {
 	err := scanReadOnly(fs, directory, pendingName, pendingVersion, func(record *pendingRecord) {
 		if record.kind == evidencePooled {
 			records = append(records, record.evidence)
+		} else if record.kind == strayQueued {
+			strayVotes = append(strayVotes, record.votes)
 		}
 	})
-	return records, err
+	return records, strayVotes, err
 }
 
 // VisitLoggedVotes calls visit for each aggregate that the stopped slasher in directory has logged. It modifies no file.
-func VisitLoggedVotes(fs vfs.FS, directory string, visit func(types.Aggregate)) error {
-	return scanReadOnly(fs, directory, votesName, votesVersion, func(record *voteRecord) { visit(record.votes) })
+func VisitLoggedVotes(fs vfs.FS, directory string, visit func(votes types.Aggregate, hasPermit bool)) error {
+	return scanReadOnly(fs, directory, votesName, votesVersion, func(record *voteRecord) { visit(record.votes, record.hasPermit) })
 }
 
 // scanReadOnly treats a missing log as empty.

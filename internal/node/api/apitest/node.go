@@ -165,6 +165,15 @@ func (n *Node) SubmitEvidence(_ context.Context, _ string, votes []types.Aggrega
 	return verdicts, nil
 }
 
+// SubmitForkReport implements api.Node. It refuses a report without branches, and verifies no other.
+func (n *Node) SubmitForkReport(_ context.Context, report *types.ForkReport) (isHalted bool, refusal, err error) {
+	if len(report.Branches) == 0 {
+		return false, errors.New("the report has no branches"), nil
+	}
+	n.ForkReport.Store(report)
+	return true, nil, nil
+}
+
 // AddTransactions implements ingress.Node.
 func (n *Node) AddTransactions(
 	_ context.Context, transactions []*mempool.Transaction, checkedHeight uint64,

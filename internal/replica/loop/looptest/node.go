@@ -140,6 +140,9 @@ func (n *Node) Broadcast(kind wire.Kind, payload []byte) {
 	}
 }
 
+// CanVote is the opposite of IsSyncing.
+func (n *Node) CanVote() bool { return !n.IsUnsynced }
+
 // IsSyncing returns the IsUnsynced field.
 func (n *Node) IsSyncing() bool { return n.IsUnsynced }
 

@@ -30,6 +30,15 @@ func (e *Enforcer) selectEvidence(registry *ledger.Registry, limit int) ([]types
 // always allowed: it may be the only block that the quorum can finalize.
 func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader types.NodeID) bool {
 	e.proposedHeight = max(e.proposedHeight, block.Header.Height)
+	isAllowed := e.checkOmissions(block, result, leader)
+	if isAllowed {
+		e.approvals.addBlock(block.Header.Height, result.PaidOut)
+	}
+	return isAllowed
+}
+
+// checkOmissions reports whether block has all evidence that is due.
+func (e *Enforcer) checkOmissions(block *types.Block, result *ledger.Result, leader types.NodeID) bool {
 	if len(e.pending.Offenders) == 0 || block.Header.View < e.view {
 		return true
 	}

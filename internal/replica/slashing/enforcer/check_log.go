@@ -1,6 +1,8 @@
 package enforcer
 
 import (
+	"errors"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +49,24 @@ func openCheckLog(fs vfs.FS, directory string) (_ *checkLog, err error) {
 		return nil
 	})
 	return l, err
+}
+
+// ReadCheckedVotes returns the votes in the check log of the stopped enforcer in directory. Copies from peers may be
+// unverified. It modifies no file.
+func ReadCheckedVotes(fs vfs.FS, directory string) (votes []types.Aggregate, _ error) {
+	file, err := recordlog.OpenReadOnly(fs, fs.PathJoin(directory, checkLogName), checkLogFormat)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	err = file.Scan(0, func(_ recordlog.Location, payload []byte) error {
+		if check := new(loggedCheck); codec.Decode(payload, check) == nil {
+			votes = append(votes, check.votes)
+		}
+		return nil
+	})
+	return votes, errors.Join(err, file.Close())
 }
 
 // appendCheck makes check durable with the next Sync of the file.

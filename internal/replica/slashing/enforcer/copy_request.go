@@ -50,13 +50,17 @@ func (e *Enforcer) sendDueResponses() {
 	}
 }
 
+func newCopyHeader(signers types.Bitmap) types.Aggregate {
+	return types.Aggregate{Multisignature: types.Multisignature{Signers: signers}}
+}
+
 func isCopyHeader(votes *types.Aggregate) bool { return votes.Link == types.Link{} }
 
 // sendCopyRequests sends votes in consecutive requests. It calls done once, with nil if peer has acknowledged all.
 func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, done func(error)) {
 	count := min(len(votes), maxVotesPerCopyRequest)
 	request := voteCheckRequest(
-		slices.Concat([]types.Aggregate{{Multisignature: types.Multisignature{Signers: signers}}}, votes[:count]),
+		slices.Concat([]types.Aggregate{newCopyHeader(signers)}, votes[:count]),
 	)
 	loop.Call(
 		e.ctx,

@@ -37,6 +37,7 @@ var Kinds = []wire.Kind{wire.KindEvidence, wire.KindStrayVotes, wire.KindVoteChe
 type Peers interface {
 	Self() (types.NodeID, bool)
 	IsSyncing() bool
+	CanVote() bool
 	ListConnected() []wire.Peer
 	GetHeight(peer wire.Peer) uint64
 	SampleLive(count int) []wire.Peer
@@ -49,13 +50,17 @@ type Peers interface {
 
 // NewPeers returns the components of table that implement Peers.
 func NewPeers(table *peers.Table) Peers {
-	return struct {
-		*peers.Table
-		*peers.Claims
-		*peers.Detector
-		*peers.Dials
-	}{table, table.Claims, table.Detector, table.Dials}
+	return peerTable{table, table.Claims, table.Detector, table.Dials}
 }
+
+type peerTable struct {
+	*peers.Table
+	*peers.Claims
+	*peers.Detector
+	*peers.Dials
+}
+
+func (t peerTable) CanVote() bool { return t.Role().CanVote() }
 
 // Enforcer is used on the loop only, except for Votes.
 type Enforcer struct {
@@ -85,6 +90,7 @@ type Enforcer struct {
 	copies          evidenceCopies
 	heldCopies      heldCopies
 	expiry          voteExpiry
+	approvals       payoutApprovals
 	inboxes
 	evidenceRelay
 	strayRelay
@@ -111,6 +117,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 		deferredCounts: map[types.NodeID]int{}, unregisteredVotes: map[types.NodeID][]types.Aggregate{},
 		copies:        evidenceCopies{received: map[types.NodeID]types.Bitmap{}, responses: map[types.NodeID]waitingResponse{}},
 		heldCopies:    heldCopies{},
+		approvals:     payoutApprovals{heights: map[types.NodeID]uint64{}},
 		inboxes:       newInboxes(),
 		voteChecks:    voteChecks{recent: map[sender][]waitingVotes{}, isEnded: map[*loggedCheck]bool{}},
 		evidenceRelay: evidenceRelay{holdings: map[types.NodeID]*holding{}},
@@ -118,6 +125,7 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, peers Peers, store vot
 	}
 	e.forwardTimer = loop.NewTrigger(ctx, e.forwardPending)
 	e.setPending(pending)
+	e.recordForeignApprovals()
 	for _, votes := range opened.ListStrayVotes(math.MaxInt) {
 		e.scheduleVoteCheck(sender{client: "stored"}, &votes, nil)
 	}
@@ -220,6 +228,9 @@ func (e *Enforcer) isDetached() bool {
 
 // HandleTick must be called once per slot.
 func (e *Enforcer) HandleTick() {
+	if !e.peers.CanVote() {
+		e.recordForeignApprovals()
+	}
 	isDetached := e.isDetached()
 	if e.spreadOverdueEvidence(isDetached); isDetached {
 		e.spreadStrayVotes()
@@ -234,6 +245,7 @@ func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	height, votes := finalized.Block.Header.Height, finalized.Block.Votes
 	keyCount := len(e.registry.Keys)
 	e.tipReceivedAt = e.ctx.Elapsed()
+	e.approvals.removeThrough(height)
 	if e.registry = finalized.Result.Registry; len(e.registry.Keys) > keyCount {
 		e.retryUnregisteredVotes()
 	}

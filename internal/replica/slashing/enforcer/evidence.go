@@ -52,6 +52,9 @@ type holding struct {
 	wasBroadcast, isUrgent bool
 	// isReplicated tells that a quorum has acknowledged a copy.
 	isReplicated bool
+	// isPayoutWithheld tells that a quorum has confirmed that it approves no payout. nextQueryAt paces that question.
+	isPayoutWithheld bool
+	nextQueryAt      time.Duration
 }
 
 // evidenceRelay is the state of rule 20's dissemination. See

@@ -69,9 +69,14 @@ func (e *Enforcer) replicateRequest(r *request) {
 func (e *Enforcer) answerIfReplicated(r *request) bool {
 	needsCopy := (&replication{Enforcer: e}).addRequest(r)
 	if !needsCopy {
-		r.done(r.verdicts)
+		e.finishReplication(r)
 	}
 	return !needsCopy
+}
+
+// finishReplication answers r, whose verdicts need no further copy.
+func (e *Enforcer) finishReplication(r *request) {
+	e.answerRequest(r, e.ctx.Elapsed()+convictionTimeoutSlots*e.ctx.Slot)
 }
 
 // answerFinalizedRequests runs after the slasher has applied a finalized block.
@@ -92,7 +97,7 @@ func (e *Enforcer) startReplication() {
 	for len(e.unreplicated) > 0 && (len(c.votes) == 0 || len(c.votes)+len(e.unreplicated[0].votes) <= voteindex.MaxForwardedVotes) {
 		r := e.unreplicated[0]
 		if e.unreplicated = e.unreplicated[1:]; !c.addRequest(r) {
-			r.done(r.verdicts)
+			e.finishReplication(r)
 		}
 	}
 	if e.isReplicating = len(c.requests) > 0; !e.isReplicating {
@@ -208,7 +213,7 @@ func (c *replication) finishIfDecided() {
 	}
 	c.current = nil
 	for _, r := range c.requests {
-		r.done(r.verdicts)
+		c.finishReplication(r)
 	}
 	c.startReplication()
 }

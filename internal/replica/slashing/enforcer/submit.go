@@ -32,6 +32,8 @@ const (
 	StatusNotReady Status = "not_ready"
 	// StatusUnreplicated means that this node's disk holds the submission, but no quorum is known to. A retry can succeed.
 	StatusUnreplicated Status = "unreplicated"
+	// StatusUndecided means that the evidence is durable, but may be too late for the payout. A retry can succeed.
+	StatusUndecided Status = "undecided"
 )
 
 var (

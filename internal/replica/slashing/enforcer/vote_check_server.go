@@ -40,6 +40,10 @@ func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, res
 		respond(new(voteCheckResponse))
 		return
 	}
+	if isPayoutQuery(*request) {
+		e.servePayoutQuery((*request)[0].Signers, respond)
+		return
+	}
 	if header := &(*request)[0]; isCopyHeader(header) {
 		e.serveCopyRequest(peer, header.Signers, (*request)[1:], respond)
 		return

@@ -30,7 +30,7 @@ func requiresHalt(genesis *types.Genesis, history voteindex.ProvenHistory, regis
 	}
 	var slashableStake uint64
 	for key := range liable.All() {
-		slashableStake += min(set.Find(key).Stake, registry.FindDepositHolder(key).Deposit())
+		slashableStake += min(set.SumStake(types.NewBitmap(key)), registry.FindDepositHolder(key).Deposit())
 	}
 	return set.ReachesThird(slashableStake)
 }

@@ -37,23 +37,31 @@ type investigation struct {
 	verifiedHeight uint64
 }
 
-func (w *Watcher) ensureState(node types.NodeID) *peerState {
-	if w.states[node] == nil {
-		w.states[node] = new(peerState)
+// beginWork returns the state of node among states, or nil if its work is running or paused. finishWork must follow.
+func (w *Watcher) beginWork(states map[types.NodeID]*peerState, node types.NodeID) *peerState {
+	if states[node] == nil {
+		states[node] = new(peerState)
 	}
-	return w.states[node]
+	state := states[node]
+	if state.isInvestigated || w.ctx.Elapsed() < state.nextStartAt {
+		return nil
+	}
+	state.isInvestigated = true
+	return state
 }
 
 // startInvestigation examines claimed, unless nil. If that yields no complete report
 // it searches the peer's history, unless claimed agrees with the node's own and
 // mustSearch is false.
 func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, mustSearch bool) {
-	state := w.ensureState(peer.Node)
-	if state.isInvestigated || w.ctx.Elapsed() < state.nextStartAt || (claimed != nil && w.isReported(claimed.Proof.ProvenHeader())) {
+	if claimed != nil && w.isReported(claimed.Proof.ProvenHeader()) {
 		return
 	}
-	state.isInvestigated = true
-	i := &investigation{Watcher: w, finishWithError: func(err error) { w.finishInvestigation(peer, err) }}
+	state := w.beginWork(w.states, peer.Node)
+	if state == nil {
+		return
+	}
+	i := &investigation{Watcher: w, finishWithError: func(err error) { w.finishWork(state, peer, err) }}
 	i.callPeer = func(query *request, next func(*response)) { i.fetchResponse(peer, query, next) }
 	if claimed == nil {
 		i.startSearch()
@@ -68,8 +76,8 @@ func (w *Watcher) startInvestigation(peer wire.Peer, claimed *voteindex.Branch, 
 	})
 }
 
-func (w *Watcher) finishInvestigation(peer wire.Peer, err error) {
-	state, pause := w.states[peer.Node], w.ctx.Slot/2
+func (w *Watcher) finishWork(state *peerState, peer wire.Peer, err error) {
+	pause := w.ctx.Slot / 2
 	if err != nil {
 		w.ctx.Logger.Debug("fork investigation ended without a report", "peer", peer, "error", err)
 		pause = backoff.Policy{Initial: pause, Max: maxBackoffSlots * w.ctx.Slot}.GetDelay(state.failureCount)

@@ -32,7 +32,7 @@ func TestLowerForkIsExpectedUntilItsNoticeIsVerified(t *testing.T) {
 	c, notice := haltOnHigherFork(t)
 	node := c.nodes[0]
 	// A peer's notices fail while the node syncs, which raises its backoff.
-	node.ensureState(2).nextStartAt = node.ctx.Elapsed() + maxBackoffSlots*node.ctx.Slot
+	node.states[2] = &peerState{nextStartAt: node.ctx.Elapsed() + maxBackoffSlots*node.ctx.Slot}
 	for node.Report().FindDisputedHeight() != 2 {
 		if !node.MayHaveLowerFork() {
 			t.Fatalf("the wait has ended with disputed height %d, expected 2", node.Report().FindDisputedHeight())

@@ -80,13 +80,14 @@ type Watcher struct {
 	onHalt        func()
 	onEvidence    func([]types.Evidence)
 
-	recentHeaders  [recentHeaderCount]types.Header
-	states         map[types.NodeID]*peerState
-	requestLimiter ratelimit.PerKey[types.NodeID]
+	recentHeaders [recentHeaderCount]types.Header
+	// reportStates bound the reports in notices apart from the searches, which a halted sender causes too.
+	states, reportStates map[types.NodeID]*peerState
+	requestLimiter       ratelimit.PerKey[types.NodeID]
 
 	isHalted    bool
 	isSuspended bool
-	// conflict is the other branch. It has yielded report.
+	// conflict is the other branch of report, or nil if the node's own history does not show the fork.
 	conflict *voteindex.Branch
 	report   *types.ForkReport
 	// nextStoreAt is 0 unless a write of the fork has failed.
@@ -100,7 +101,8 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 	w := &Watcher{
 		ctx: ctx, chain: d.Chain, peers: d.Peers, resolver: d.Resolver, store: d.Store, onHalt: d.OnHalt,
 		haltStore: d.HaltStore, fetchingStore: d.FetchingStore,
-		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash), states: map[types.NodeID]*peerState{},
+		onEvidence: d.OnEvidence, locations: listLocations(fs, directory, d.Checkpoint, ctx.GenesisHash),
+		states: map[types.NodeID]*peerState{}, reportStates: map[types.NodeID]*peerState{},
 	}
 	if d.TmpFS != nil {
 		for index, path := range d.TmpPaths {
@@ -118,9 +120,12 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 	resolver.Serve(w.resolver, resolver.Service[request]{
 		Kind: wire.KindForkRequest, Class: resolver.Live, MaxQueuedPerNode: maxRequestsPerSlot, Handle: w.serveRequest,
 	})
-	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, branch *voteindex.Branch) {
-		w.extendLowerForkWait(branch)
-		w.startInvestigation(peer, branch, true)
+	loop.Handle(ctx, wire.KindForkNotice, func(peer wire.Peer, received *notice) {
+		if w.extendLowerForkWait(&received.Branch); len(received.report) > 0 {
+			w.handleReportNotice(peer, received)
+		} else {
+			w.startInvestigation(peer, &received.Branch, true)
+		}
 	})
 	return w, nil
 }
@@ -184,7 +189,7 @@ func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkRepor
 	w.ctx.Logger.Error("verified conflicting finality and built the fork report",
 		"height", report.Height, "halted", mustHalt, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
 	w.isHalted, w.conflict, w.report = mustHalt, branch, report
-	if len(codec.Encode(branch)) > maxNoticeBytes {
+	if branch != nil && len(codec.Encode(branch)) > maxNoticeBytes {
 		w.conflict = &voteindex.Branch{Proof: branch.Proof}
 	}
 	w.storeFork()
@@ -219,10 +224,15 @@ func (w *Watcher) ContinueHalt() {
 }
 
 func (w *Watcher) sendNotices() {
-	if w.conflict == nil {
+	var payload []byte
+	switch {
+	case w.conflict != nil:
+		payload = codec.Encode(w.conflict)
+	case w.report != nil:
+		payload = codec.Encode(newReportNotice(w.report))
+	default:
 		return
 	}
-	payload := codec.Encode(w.conflict)
 	for _, peer := range w.samplePeers(noticeFanOut) {
 		w.ctx.Send(peer, wire.KindForkNotice, payload)
 	}
