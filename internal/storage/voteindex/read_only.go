@@ -15,9 +15,10 @@ import (
 // directory, including those that a block has recorded since. It modifies no file.
 func ReadPending(fs vfs.FS, directory string) (records []types.Evidence, strayVotes []types.Aggregate, _ error) {
 	err := scanReadOnly(fs, directory, pendingName, pendingVersion, func(record *pendingRecord) {
-		if record.kind == evidencePooled {
+		switch record.kind {
+		case evidencePooled:
 			records = append(records, record.evidence)
-		} else if record.kind == strayQueued {
+		case strayQueued:
 			strayVotes = append(strayVotes, record.votes)
 		}
 	})
