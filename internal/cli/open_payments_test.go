@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -278,24 +276,20 @@ func TestRowsThatWouldArriveAfterTheirDeadlineKeepTheirIDs(t *testing.T) {
 }
 
 func TestStaleBalanceDoesNotDecideTheOrderOfAQueue(t *testing.T) {
-	f := newOpenPaymentFixture(t)
-	query, staleBalances := `{"accounts": ["member-0/0"]}`, httptest.NewRecorder()
-	f.node.Server.ServeHTTP(staleBalances, httptest.NewRequest(http.MethodPost, f.node.URL+"/v1/balances", strings.NewReader(query)))
-	apitest.AssertEqual(t, "HTTP status", staleBalances.Code, http.StatusOK)
-	sweep := []types.Transfer{apitest.NewTransfer("sweep", testnet.DefaultBalance)}
-	sweepHeight := testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], sweep, nil))[0].Height
 	rows := make([]string, 2*types.MaxTransfersPerTransaction+1)
 	for index := range rows {
 		rows[index] = fmt.Sprint("row-", index, ",1")
 	}
-	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
-		if minHeight, _ := strconv.ParseUint(r.Header.Get(client.MinHeightHeader), 10, 64); r.URL.Path == "/v1/balances" && minHeight < sweepHeight {
-			testnet.Must(w.Write(staleBalances.Body.Bytes()))
-		} else {
-			node.ServeHTTP(w, r)
-		}
-	})
-	f.requireOutput(app.ExitUsage, "pay --queue 3s "+f.writeFile(formatRows(rows...))+f.payFlags, "takes over 4s")
+	for topology, listURLs := range apitest.Topologies {
+		t.Run(topology, func(t *testing.T) {
+			n := apitest.NewLaggingNetwork(t)
+			f := &reportingFixture{t, n.Network, &apitest.Node{URL: strings.Join(listURLs(n), ",")}}
+			n.FinalizeCommonItems(apitest.NewTransfer("first", 1))
+			n.StartLag(func() { n.FinalizeItems(apitest.NewTransfer("sweep", testnet.DefaultBalance-1)) })
+			// Funded rows would take no time.
+			f.requireOutput(app.ExitUsage, "pay --timeout 3m --queue 3s "+f.writeFile(formatRows(rows...))+f.formatKeyFlag(0), "takes over 4s")
+		})
+	}
 }
 
 func TestAcceptWithAKeyForOtherAccountsLeavesTheHoldOpen(t *testing.T) {

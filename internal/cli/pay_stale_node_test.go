@@ -60,3 +60,13 @@ func TestNodeCannotPresentAReplacedKey(t *testing.T) {
 	})
 	f.requireOutput(app.ExitSuccess, "member readers", f.network.DeriveKey("next", 0).PublicKey().String())
 }
+
+func TestLaggingNodeHidesNoConflictOfAFile(t *testing.T) {
+	f := newReportingFixture(t)
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("row-1", 5_00)))
+	f.network.FinalizeBlockAfter(time.Hour, nil)
+	f.network.StartFinalizing()
+	f.serveOutdatedState()
+	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRows("row-1,7", "row-2,5"))+f.formatKeyFlag(0), "this run sent nothing")
+	f.requirePaidAmount(5_00)
+}

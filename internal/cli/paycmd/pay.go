@@ -110,8 +110,7 @@ func preparePayments(
 	}
 	if err == nil && refusal == nil {
 		// Only a node can fail these checks, and an earlier run may have paid the file.
-		if err = app.WithExitCode(app.ExitUnknownOutcome, r.CheckPayments(ctx)); err == nil {
-			r.WithholdAfterConflict()
+		if err = app.WithExitCode(app.ExitUnknownOutcome, r.CheckFile(ctx)); err == nil {
 			refusal = r.checkRows(members.Members)
 		}
 		// The size of the details decides how long a queue's order takes.

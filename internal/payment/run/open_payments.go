@@ -19,9 +19,6 @@ const (
 	ReasonQueueOrder = "queue_order"
 )
 
-// maxOpenCountAgeSlots bounds the age of the count of open payments for a small file.
-const maxOpenCountAgeSlots = 2
-
 // OpenPlan divides the transfers at RemainingIndexes, which are all holds or all queued payments.
 type OpenPlan struct {
 	// funded settle at once, and waiting can stay open.
@@ -64,8 +61,9 @@ func (r *Run) isLarge() bool { return len(r.RemainingIndexes) > types.MaxTransfe
 func (r *Run) readQueueHead(ctx context.Context) (*client.OpenPaymentList, error) {
 	query := client.OpenPaymentQuery{Member: r.Member, Kind: types.ItemQueued, Limit: 1}
 	if !r.isLarge() {
+		requestTime := time.Now()
 		queue, err := r.Client.ListOpenPayments(ctx, query)
-		if err != nil || time.Since(queue.BlockTime) <= maxOpenCountAgeSlots*r.Genesis.SlotDuration() {
+		if err != nil || r.isBlockRecent(ctx, queue.BlockTime, requestTime) {
 			return queue, err
 		}
 	}

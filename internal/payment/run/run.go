@@ -40,6 +40,8 @@ type Run struct {
 	Results []Result
 	// RemainingIndexes are those of the transfers that CheckPayments has found to be payable.
 	RemainingIndexes []int
+	// onAbsence, unless nil, is called concurrently for each lookup of an ID that is not used.
+	onAbsence func(*client.Lookup)
 }
 
 // CheckPayments sets the result of each transfer that must not be sent, and RemainingIndexes. It sends nothing.
@@ -94,6 +96,8 @@ func (r *Run) checkIDs(ctx context.Context, indexes []int) error {
 		} else if isPruned(&lookups[0]) {
 			r.Results[index] = Result{Status: types.StatusUnknown, Reason: ReasonPruned,
 				Cause: newPrunedError(lookups[0].ID)}
+		} else if r.onAbsence != nil {
+			r.onAbsence(&lookups[0])
 		}
 		return nil
 	})
