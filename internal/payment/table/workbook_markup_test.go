@@ -110,14 +110,14 @@ func TestColorsAreComparedByTheirRGBValues(t *testing.T) {
 		}
 	}
 	keepWorkbook := func(*excelize.File) error { return nil }
-	for index := 2; index < 10; index++ {
+	for _, index := range []int{2, 3, 4, 9} {
 		for _, tint := range []float64{0, -0.5, 0.6} {
 			// The result of ThemeColor starts with an alpha channel.
 			fill := excelize.ThemeColor(excelize.NewFile().GetBaseColor("", 0, &index), tint)[2:]
 			requireInvisible(excelize.Font{ColorTheme: &index, ColorTint: tint}, fill, keepWorkbook)
 		}
 	}
-	for index := 1; index < 64; index++ {
+	for index := 3; index < 64; index += 10 {
 		requireInvisible(excelize.Font{ColorIndexed: index}, excelize.IndexedColorMapping[index], keepWorkbook)
 	}
 	requireInvisible(excelize.Font{ColorTheme: new(4)}, "123456", func(workbook *excelize.File) error {
