@@ -102,7 +102,9 @@ func (h *host) restart() Stored {
 }
 
 func (h *host) reboot() {
-	clear(h.volatile.digests)
+	machineID := h.volatile.id
+	h.volatile = newMemoryStore()
+	h.volatile.id = machineID
 	h.restart()
 }
 
