@@ -11,7 +11,9 @@
 
 An incomplete backup exits with 0: the copy is exact and restorable, and an archive node's backfill takes days. The audit fails for a checkpoint above the tip, which proves a loss, and only warns of a restore.
 
+**Cost.** Three alternating backups of 137 MB of blocks took 0.50 to 0.64 s, against 0.65 to 0.85 s before, on a busy machine. That home has no index, whose pages are now read once more.
+
 **Remains.** An encrypted key has no checksum outside its encryption, so a changed character of its ciphertext shows only with the passphrase. The vote index, the history tree and the watermarks are copied but not parsed, since a restored node replaces them if they are damaged.
 
-**Checked** with homes of all five releases, with 40 backups of a pruning node under load, and with the middle half of each kind of file zeroed. That showed that `votes.log` was still unread, which is now a warning
+**Checked** with homes of all five releases, with 40 backups of a pruning node under load, and with the middle half of each kind of file zeroed. That showed that `votes.log` was still unread, which is now a warning of the backup and the export
 (`TestDamageInsideTheVoteLogIsReported`).

@@ -88,6 +88,9 @@ func (e *genesisExport) run(ctx context.Context) error {
 			return fmt.Errorf("%s is not the home of a stopped node: %w", directory, err)
 		}
 		defer source.Close()
+		for _, err := range source.CheckVoteLogs() {
+			e.PrintNote("Warning: %s: %v; pass a further home of its branch with --other-home", directory, err)
+		}
 		e.ConnectAuditor(ctx, &source.Auditor)
 		source.OnProgress = func(height, lastHeight uint64) {
 			progress.Do(func() { e.PrintNote("%s: read %d of %d blocks", directory, height, lastHeight) })
