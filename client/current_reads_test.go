@@ -90,3 +90,18 @@ func TestBlockIsDatedByTheClockOfTheNode(t *testing.T) {
 		apitest.AssertEqual(t, "old block is current", c.IsBlockCurrent(t.Context(), nodeTime.Add(-time.Minute), time.Now()), false)
 	}
 }
+
+func TestEventsAfterACursorLeaveALaggingNode(t *testing.T) {
+	t.Parallel()
+	for topology, listURLs := range apitest.Topologies {
+		t.Run(topology, func(t *testing.T) {
+			t.Parallel()
+			n, ctx := apitest.NewLaggingNetwork(t), apitest.NewContext(t, 3*time.Minute)
+			n.StartLagOfPayments(nil)
+			query := client.EventQuery{Member: "member-0"}
+			query.Cursor = testnet.Must(n.Current.Client.ListEvents(ctx, query)).ResumeCursor
+			_, err := n.NewClient(client.Config{URLs: listURLs(n)}).ListEvents(ctx, query)
+			apitest.AssertEqual(t, "error", err, nil)
+		})
+	}
+}

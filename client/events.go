@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,18 @@ func (c *Client) WatchIncomingHolds(ctx context.Context, query EventQuery, handl
 // ListEvents is ListEntries with the notices. A member's events have a CountedCursor if query has one or no cursor.
 // With query.ProvesCompleteness, the last page fails if an event since the start of that count is missing. After
 // a cursor without a count, it proves nothing, and starts the count in the page's ResumeCursor.
-func (c *Client) ListEvents(ctx context.Context, query EventQuery) (*EntryList, error) {
+// It returns the problem not_ready if a current block still precedes the cursor, or has no proof of the count.
+func (c *Client) ListEvents(ctx context.Context, query EventQuery) (list *EntryList, _ error) {
+	var listErr error
+	err := c.ReadCurrent(ctx, func() (isConclusive bool, _ error) {
+		list, listErr = c.listEventsOnce(ctx, query)
+		problem, isProblem := errors.AsType[*Problem](listErr)
+		return !isProblem || problem.IsRemote || problem.Code != CodeNotReady, nil
+	})
+	return list, cmp.Or(listErr, err)
+}
+
+func (c *Client) listEventsOnce(ctx context.Context, query EventQuery) (*EntryList, error) {
 	query.includesNotices = true
 	counter, err := c.newEventCounter(&query)
 	if err != nil {

@@ -40,6 +40,9 @@ type endpoint struct {
 	baseURL string
 	probe   probeCache
 	redials redialGate
+	// usesHTTP2 is that of the last response.
+	usesHTTP2 atomic.Bool
+	reconnect reconnectState
 	// isNetworkChecked is set from a status of the right network until a request fails, as when the process changes.
 	isNetworkChecked atomic.Bool
 	// answeredAt is the time of the node's last response, refusedAt that of its last problem overloaded, and
@@ -151,6 +154,9 @@ func (c *nodePool) retryWithThrottle(
 			refusalCount = 0
 		}
 		current.failedAt.Store(new(time.Now()))
+		if c.isReconnectDue(current.endpoint) {
+			go c.reconnectIfUnready(current.endpoint)
+		}
 		index = c.selectNextNode(current.endpoint, failureCount, err)
 		if c.config.OnRetry != nil {
 			c.config.OnRetry(current.baseURL, err)

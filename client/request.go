@@ -41,6 +41,8 @@ type request struct {
 	isUnproven bool
 	// isDownload is set if the response counts for Config.OnDownload.
 	isDownload bool
+	// retiresConnection keeps later requests off the connection.
+	retiresConnection bool
 }
 
 // send makes one request and passes the body of a successful response to consume.
@@ -71,6 +73,9 @@ func (c *nodePool) send(ctx context.Context, current *attempt, r request, consum
 	if current.answeredAt.Store(&now); monitor.measureSilence() > c.config.AttemptTimeout/2+r.wait {
 		current.answeredLateAt.Store(&now)
 	}
+	if isHTTP2 := response.ProtoMajor == 2; isHTTP2 != current.usesHTTP2.Load() {
+		current.usesHTTP2.Store(isHTTP2)
+	}
 	monitor.body = response.Body
 	if err := c.checkNetwork(ctx, current.endpoint, r, response); err != nil {
 		return err
@@ -96,7 +101,7 @@ func (c *nodePool) buildRequest(ctx context.Context, current *attempt, r request
 	if err != nil {
 		return nil, err
 	}
-	if r.body != nil {
+	if httpRequest.Close = r.retiresConnection; r.body != nil {
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
 	if c.config.Token != "" {

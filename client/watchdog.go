@@ -33,11 +33,13 @@ func (w *watchdog) Read(buffer []byte) (int, error) {
 // startWatchdog uses only a timer, because thousands of requests can wait for one block.
 func (c *nodePool) startWatchdog(current *attempt, timeout time.Duration, cancel context.CancelCauseFunc) *watchdog {
 	w, node, isProbed := new(watchdog), current.endpoint, len(c.endpoints) > 1 && !current.isProbe
-	firstDelay := timeout
+	firstDelay, mayReconnect, startedAt := timeout, len(c.endpoints) == 1 && !current.isProbe, time.Now()
 	if isProbed {
 		firstDelay = min(timeout, probeDelay)
+	} else if mayReconnect {
+		firstDelay = min(timeout, reconnectInterval)
 	}
-	w.blockedSince.Store(time.Now().UnixNano())
+	w.blockedSince.Store(startedAt.UnixNano())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(firstDelay, func() {
@@ -45,6 +47,8 @@ func (c *nodePool) startWatchdog(current *attempt, timeout time.Duration, cancel
 		case silence >= timeout && (silence >= maxQueuedTimeouts*timeout ||
 			!hasHappenedWithin(&node.answeredLateAt, c.config.AttemptTimeout/2)):
 			cancel(errAttemptTimeout)
+		case mayReconnect && c.isConnectionReplaced(node, startedAt):
+			cancel(errConnectionReplaced)
 		case silence < firstDelay:
 			w.scheduleCheck(firstDelay - silence)
 		case !isProbed:

@@ -5,7 +5,7 @@ import { readFileSync, writeFileSync } from 'node:fs';
 
 const [tokenFile, payerUrl, payeeUrl, outputDirectory] = process.argv.slice(2);
 const headers = { Authorization: `Bearer ${readFileSync(tokenFile, 'utf8').trim()}` };
-const runId = Date.now().toString(36), startTime = new Date();
+const runId = Date.now().toString(36), startTime = new Date(Date.now() - 60_000);
 const findAll = (xml, name) => [...xml.matchAll(new RegExp(`<${name}(?: [^>]*)?>(.*?)</${name}>`, 'gs'))].map((match) => match[1]);
 const findText = (xml, name) => findAll(xml, name)[0];
 const parseCents = (amount) => Math.round(Number(amount) * 100);
@@ -83,11 +83,11 @@ await sendMessage(payee, 'pacs.004.001.10', 'PmtRtr', `${formatHeader(`${id}-ret
 payee.bookings.push(-95_00);
 payer.bookings.push(parseCents(findText(await receiveMessage(payer, 'PmtRtr'), 'RtrdIntrBkSttlmAmt')));
 
-// The day's statement has exactly the bookings of this run, and its entries explain its balances.
+// The statement has exactly the bookings of this run, and its entries explain its balances. A date would be one of the gateway's time zone.
 const parseEntry = (xml) => parseCents(findText(xml, 'Amt')) * (findText(xml, 'CdtDbtInd') === 'DBIT' ? -1 : 1);
 for (const hub of [payer, payee]) {
   for (const format of ['camt.052', 'camt.053', 'camt.054']) {
-    const { text } = await callGateway(hub, `/v1/statement?format=${format}&account=${hub.account}&from=${startTime.toISOString().slice(0, 10)}`);
+    const { text } = await callGateway(hub, `/v1/statement?format=${format}&account=${hub.account}&from=${startTime.toISOString()}`);
     const entries = findAll(text, 'Ntry'), [opening, closing] = findAll(text, 'Bal').map(parseEntry);
     assert.deepEqual(entries.filter((entry) => entry.includes(runId)).map(parseEntry), hub.bookings);
     if (format !== 'camt.054') assert.equal(entries.map(parseEntry).reduce((sum, cents) => sum + cents, opening), closing);

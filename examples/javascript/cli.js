@@ -1,4 +1,4 @@
-// Command-line front end. Exit codes: 0 paid or valid evidence, 1 not paid or invalid, 2 usage, 3 unknown outcome, 4 reserved or queued.
+// Command-line front end. Exit codes: 0 paid or valid evidence, 1 not paid or invalid, 2 usage or an unreadable file, 3 unknown outcome, 4 reserved or queued.
 import { readFileSync } from 'node:fs';
 import { sendTransfer, UnknownOutcomeError } from './src/api.js';
 import { parseDocument } from './src/encoding.js';
@@ -78,7 +78,8 @@ try {
   await command.runCommand(createNetwork(readDocument(MARROW_GENESIS)), commandArguments);
 } catch (error) {
   console.error(`Error: ${error.message}`);
-  process.exitCode = 1;
+  // A file that cannot be read says nothing about an earlier run.
+  process.exitCode = error.syscall ? 2 : 1;
   if (error instanceof UnknownOutcomeError) process.exitCode = 3;
   if (error instanceof OpenPaymentError) process.exitCode = 4;
 }

@@ -13,10 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/cli/governancecmd"
 	"marlowe.example/marrow/internal/cli/keycmd"
+	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/cli/paycmd"
 	"marlowe.example/marrow/internal/cli/proofcmd"
 	"marlowe.example/marrow/internal/cli/querycmd"
@@ -190,4 +192,20 @@ func TestAmbiguousTimesAreRefused(t *testing.T) {
 	f.requireOutput(app.ExitUsage, "statement member-0 --from 2027-03-28T17:00", "a time with its zone")
 	instant := testnet.Must(statement.ParseTime("2027-03-28 17:00", testnet.Must(time.LoadLocation("Europe/London"))))
 	apitest.AssertEqual(t, "cut-off time", app.FormatTime(instant), "2027-03-28T16:00:00.000Z")
+}
+
+func TestNextArchiveNodesFollowAnEmptyLine(t *testing.T) {
+	f := newReportingFixture(t)
+	f.editResponses("/v1/status", func(body string) string {
+		var status client.Status
+		testnet.Must(0, json.Unmarshal([]byte(body), &status))
+		status.ArchiveNodes = &apitypes.ArchiveNodeList{NextNodes: []apitypes.ArchiveNode{{Member: "acme"}}}
+		return string(testnet.Must(json.Marshal(status)))
+	})
+	var output bytes.Buffer
+	command := nodecmd.NewArchiveCommand(f.newApp(&output))
+	command.SetArgs([]string{"nodes"})
+	if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(output.String(), ".\n\nThis list takes effect") {
+		t.Errorf("the error is %v, and the output:\n%s", err, &output)
+	}
 }

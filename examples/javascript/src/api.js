@@ -32,9 +32,24 @@ function throwUnknownOutcome(cause) {
 
 class OtherNetworkError extends Error {}
 
-/** Sends a GET, or a POST if `body` is given, and returns the response's JSON. With `genesisHash`, it refuses another network's node. */
+/** Returns the response and its text. Unlike that of AbortSignal.timeout, the timer keeps the process alive while `fetch` hangs. */
+async function fetchText(url, options) {
+  const controller = new AbortController();
+  const timer = setTimeout(() => controller.abort(new Error(`${url.origin} has not answered in time`)), REQUEST_TIMEOUT_MS);
+  try {
+    const response = await fetch(url, { ...options, signal: controller.signal });
+    return { response, text: await response.text() };
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+/**
+ * Sends a GET, or a POST if `body` is given, and returns the response's JSON. `path` follows the path of `url`.
+ * It refuses an answer that a fork disputes, and with `genesisHash` another network's node.
+ */
 export async function callNode({ url, token, genesisHash }, path, body) {
-  const response = await fetch(new URL(path, url), {
+  const { response, text } = await fetchText(new URL(String(url).replace(/\/+$/, '') + path), {
     method: body ? 'POST' : 'GET',
     headers: {
       'Content-Type': 'application/json',
@@ -42,15 +57,15 @@ export async function callNode({ url, token, genesisHash }, path, body) {
       ...(token && { Authorization: `Bearer ${token}` }),
     },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
-  const text = await response.text();
   const nodeHash = response.headers.get('Marrow-Genesis-Hash');
   if (genesisHash && nodeHash && nodeHash !== genesisHash) {
     throw new OtherNetworkError(`${url} is on another network: its genesis hash is ${nodeHash}, expected ${genesisHash}`);
   }
   const document = parseDocument(text);
   if (!response.ok) throw new ProblemError(document);
+  const forkHeight = response.headers.get('Marrow-Disputed');
+  if (forkHeight) throw new ProblemError({ code: 'disputed', status: 409, detail: `a fork disputes the blocks from height ${forkHeight} on` });
   return document;
 }
 

@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,9 @@ func configureHTTP2(server *http.Server) error {
 	template := &http2.Server{MaxUploadBufferPerConnection: connectionWindowBytes}
 	if err := http2.ConfigureServer(server, template); err != nil {
 		return err
+	}
+	if len(server.TLSNextProto) == 0 {
+		return errors.New("the HTTP/2 library offers no hook for the limits on streams: build with -tags http2legacy")
 	}
 	// The library would keep two timers for each waiting request. An exchange sets its own deadlines.
 	base := &http.Server{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/history"
@@ -87,6 +88,7 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), in.config.Genesis.SlotDuration())
 	defer cancel()
+	startedAt := in.config.Now()
 	var reply peerReply
 	var found []history.Position
 	var foundIndexes []int
@@ -112,7 +114,7 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 			break
 		}
 	}
-	receipts, err := in.config.History.ReadReceipts(ctx, found[:min(len(found), maxReceiptsPerReply)])
+	receipts, err := in.readLeadingReceipts(ctx, found[:min(len(found), maxReceiptsPerReply)], startedAt)
 	if err != nil {
 		return nil
 	}
@@ -126,6 +128,26 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	}
 	reply.answeredCount = uint32(append(foundIndexes, searchedCount)[len(reply.receipts)])
 	return codec.Encode(&reply)
+}
+
+// readLeadingReceipts returns the receipts of as many leading positions as it can read before the peer's timeout of half
+// a slot, and at least those of one block. Each block can cost reads from an object store. The peer asks again for the rest.
+func (in *Ingress) readLeadingReceipts(ctx context.Context, positions []history.Position, startedAt time.Time) (receipts []*types.Receipt, _ error) {
+	// Each step reads as many blocks as all earlier ones, so the last ends within twice this time.
+	maxElapsed := in.config.Genesis.SlotDuration() / 8
+	for blockCount := 0; len(receipts) < len(positions) && (blockCount == 0 || in.config.Now().Sub(startedAt) < maxElapsed); {
+		remaining, hasHeight := positions[len(receipts):], map[uint64]bool{}
+		count := 0
+		for ; count < len(remaining) && (hasHeight[remaining[count].Height] || len(hasHeight) < max(blockCount, 1)); count++ {
+			hasHeight[remaining[count].Height] = true
+		}
+		step, err := in.config.History.ReadReceipts(ctx, remaining[:count])
+		if err != nil {
+			return nil, err
+		}
+		receipts, blockCount = append(receipts, step...), blockCount+len(hasHeight)
+	}
+	return receipts, nil
 }
 
 func (in *Ingress) findOutcomesForPeer(

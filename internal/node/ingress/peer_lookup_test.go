@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -405,5 +406,36 @@ func TestLookupHasNoReceiptAboveItsHeight(t *testing.T) {
 			t.Fatalf("the status at height %d is %s, and rests on height %d; expected %s",
 				lookup.Height, lookup.Status, lookup.GetAnswerHeight(), expected)
 		}
+	}
+}
+
+// slowHistory advances a clock by readDuration for each position that it reads.
+type slowHistory struct {
+	ingress.History
+	elapsed      *atomic.Int64
+	readDuration time.Duration
+}
+
+func (h slowHistory) ReadReceipts(ctx context.Context, positions []history.Position) ([]*types.Receipt, error) {
+	h.elapsed.Add(int64(len(positions)) * int64(h.readDuration))
+	return h.History.ReadReceipts(ctx, positions)
+}
+
+func TestPeerLookupRepliesBeforeTheTimeoutOfItsPeer(t *testing.T) {
+	const idCount, readDuration = 64, 30 * time.Millisecond
+	var elapsed atomic.Int64
+	startTime := time.Now()
+	f := newFixture(t, apitest.Options{
+		WrapHistory:    func(complete ingress.History) ingress.History { return slowHistory{complete, &elapsed, readDuration} },
+		GetIngressTime: func() time.Time { return startTime.Add(time.Duration(elapsed.Load())) },
+	})
+	heights := bytes.Repeat(binary.BigEndian.AppendUint64(nil, idCount), 2)
+	request := binary.BigEndian.AppendUint32(append([]byte{0}, heights...), idCount)
+	for index := range idCount {
+		request = append(request, f.FinalizeBlock(f.signTransfer(strconv.Itoa(index), 1)).Result.IDs[0][:]...)
+	}
+	answeredCount := binary.BigEndian.Uint32(f.node.Ingress.ServeLookup(request))
+	if duration, timeout := time.Duration(elapsed.Load()), f.Genesis.SlotDuration()/2; answeredCount < 2 || duration > timeout {
+		t.Fatalf("the reply has %d IDs after %v, expected several within %v", answeredCount, duration, timeout)
 	}
 }
