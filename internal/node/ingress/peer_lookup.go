@@ -3,7 +3,6 @@ package ingress
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -93,9 +92,10 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	var found []history.Position
 	var foundIndexes []int
 	searchedCount := 0
-	// Each outcome costs a read, so the search ends once the reply is full.
-	for digests := range slices.Chunk(lookup.digests, maxReceiptsPerReply) {
-		positions, coverage, isComplete := in.findOutcomesForPeer(ctx, lookup.member, digests)
+	// Each outcome costs a read, so the search ends once the reply is full, or has an outcome and is due.
+	for maxBlockCount := 1; searchedCount < len(lookup.digests); maxBlockCount = min(2*maxBlockCount, maxReceiptsPerReply) {
+		digests := lookup.digests[searchedCount:min(searchedCount+maxReceiptsPerReply, len(lookup.digests))]
+		positions, coverage, isComplete := in.findOutcomesForPeer(history.WithBlockLimit(ctx, maxBlockCount), lookup.member, digests)
 		if !isComplete || coverage.Height < lookup.lastHeight {
 			return nil
 		}
@@ -110,7 +110,7 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 				found, foundIndexes = append(found, position), append(foundIndexes, searchedCount+index)
 			}
 		}
-		if searchedCount += len(digests); len(found) >= maxReceiptsPerReply {
+		if searchedCount += len(positions); len(found) >= maxReceiptsPerReply || (len(found) > 0 && in.hasSpent(startedAt, searchSlotRatio)) {
 			break
 		}
 	}
@@ -130,12 +130,17 @@ func (in *Ingress) ServeLookup(request []byte) []byte {
 	return codec.Encode(&reply)
 }
 
-// readLeadingReceipts returns the receipts of as many leading positions as it can read before the peer's timeout of half
-// a slot, and at least those of one block. Each block can cost reads from an object store. The peer asks again for the rest.
+// A peer waits half a slot for a reply, and asks again for the IDs that it omits. So no step of the search, or of the reading of
+// receipts, starts after these parts of a slot. A step covers about as many blocks as all earlier ones.
+const searchSlotRatio, readSlotRatio = 1.0 / 16, 3.0 / 16
+
+func (in *Ingress) hasSpent(startedAt time.Time, slotRatio float64) bool {
+	return in.config.Now().Sub(startedAt).Seconds() >= slotRatio*in.config.Genesis.SlotDuration().Seconds()
+}
+
+// readLeadingReceipts returns the receipts of the leading positions for which it has time, and at least those of one block.
 func (in *Ingress) readLeadingReceipts(ctx context.Context, positions []history.Position, startedAt time.Time) (receipts []*types.Receipt, _ error) {
-	// Each step reads as many blocks as all earlier ones, so the last ends within twice this time.
-	maxElapsed := in.config.Genesis.SlotDuration() / 8
-	for blockCount := 0; len(receipts) < len(positions) && (blockCount == 0 || in.config.Now().Sub(startedAt) < maxElapsed); {
+	for blockCount := 0; len(receipts) < len(positions) && (blockCount == 0 || !in.hasSpent(startedAt, readSlotRatio)); {
 		remaining, hasHeight := positions[len(receipts):], map[uint64]bool{}
 		count := 0
 		for ; count < len(remaining) && (hasHeight[remaining[count].Height] || len(hasHeight) < max(blockCount, 1)); count++ {

@@ -63,7 +63,7 @@ func (x *outcomeQueries) FindMemberOutcomes(
 }
 
 // FindOutcomesWithArchive is FindOutcomes with the archived IDs too. It answers for all
-// heights through coverage.Height if coverage.IsRestArchived is set.
+// heights through coverage.Height if coverage.IsRestArchived is set. It obeys WithBlockLimit.
 func (x *outcomeQueries) FindOutcomesWithArchive(ctx context.Context, ids []types.IDDigest) (positions []Position, coverage Coverage, err error) {
 	matches, err := x.ids.searchDisk(idQuery{ids: ids})
 	if err != nil {
@@ -71,7 +71,8 @@ func (x *outcomeQueries) FindOutcomesWithArchive(ctx context.Context, ids []type
 	}
 	archivedCandidates, err := x.ids.findArchivedCandidates(ctx, matches.archived, ids)
 	if err == nil {
-		positions, err = x.verifyCandidates(ctx, ids, append(matches.candidates, archivedCandidates...))
+		leadingIDs, candidates := applyBlockLimit(ctx, ids, append(matches.candidates, archivedCandidates...))
+		positions, err = x.verifyCandidates(ctx, leadingIDs, candidates)
 	}
 	return positions, matches.coverage, err
 }
