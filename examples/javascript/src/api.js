@@ -69,14 +69,19 @@ export async function callNode({ url, token, genesisHash }, path, body) {
   return document;
 }
 
+/** The index of the node that has last succeeded, by list of nodes. The next request starts there. */
+const preferredIndexes = new WeakMap();
+
 /** Calls `sendRequest(node)` on the nodes in rotation until it succeeds or fails permanently. */
 async function retryRequest(nodes, sendRequest) {
   const deadline = Date.now() + RETRY_TIMEOUT_MS;
   const foreignNodes = new Set();
-  for (let attempt = 0; ; attempt++) {
-    const node = nodes[attempt % nodes.length];
+  for (let index = preferredIndexes.get(nodes) ?? 0; ; index++) {
+    const node = nodes[index % nodes.length];
     try {
-      return await sendRequest(node);
+      const result = await sendRequest(node);
+      preferredIndexes.set(nodes, index);
+      return result;
     } catch (error) {
       const isPermanent = error instanceof ProblemError && error.status < 500 && error.status !== 429;
       if (error instanceof OtherNetworkError) foreignNodes.add(node);
