@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +43,8 @@ type Store struct {
 	// permit holds a value while a call of the backend runs. It is nil for tmpfs, which cannot hang.
 	permit  chan struct{}
 	timeout time.Duration
+	// timeoutCount counts the calls that have timed out.
+	timeoutCount atomic.Uint64
 	// outage, unless nil, is the result of every call.
 	outage atomic.Pointer[error]
 }
@@ -53,6 +54,7 @@ func newPersistent(b backend) *Store {
 }
 
 // callBackend leaves a call that outlasts the timeout running. It keeps the permit, so such calls do not accumulate.
+// The calls that wait for it fail with it, so that a swap behind a probe adds no second timeout.
 func callBackend[T any](s *Store, call func(context.Context) (T, error)) (zero T, _ error) {
 	if !s.IsPersistent() {
 		return call(context.Background())
@@ -66,10 +68,14 @@ func callBackend[T any](s *Store, call func(context.Context) (T, error)) (zero T
 	defer ticker.Stop()
 	var value T
 	finished, permit := make(chan error, 1), s.permit
+	timeoutErr, earlierTimeoutCount := errors.New("the digest store has not answered within "+s.timeout.String()), s.timeoutCount.Load()
 	for tickCount := 0; tickCount < timeoutTickCount; {
 		select {
 		case permit <- struct{}{}:
-			permit = nil
+			if permit = nil; s.timeoutCount.Load() != earlierTimeoutCount {
+				<-s.permit
+				return zero, timeoutErr
+			}
 			go func() {
 				var err error
 				value, err = call(ctx)
@@ -79,10 +85,13 @@ func callBackend[T any](s *Store, call func(context.Context) (T, error)) (zero T
 		case err := <-finished:
 			return value, err
 		case <-ticker.C:
-			tickCount++
+			if tickCount++; permit != nil && s.timeoutCount.Load() != earlierTimeoutCount {
+				return zero, timeoutErr
+			}
 		}
 	}
-	return zero, fmt.Errorf("the digest store has not answered within %v", s.timeout)
+	s.timeoutCount.Add(1)
+	return zero, timeoutErr
 }
 
 // FailCalls makes each call of a persistent store return err at once, until the caller calls resume.

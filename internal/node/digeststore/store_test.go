@@ -2,6 +2,7 @@ package digeststore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -244,6 +246,24 @@ func TestHungVolumeTimesOutAndRecovers(t *testing.T) {
 	testnet.Must(0, testnet.Must(os.OpenFile(path, os.O_WRONLY, 0)).Close())
 	store.timeout = Timeout
 	requireDigest(t, store, firstID, noDigest)
+}
+
+func TestCallBehindASilentOneFailsWithIt(t *testing.T) {
+	for _, isCancelable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store, startedAt := newPersistent(nil), time.Now()
+			waitForEnd := func(ctx context.Context) error {
+				<-map[bool]context.Context{false: t.Context(), true: ctx}[isCancelable].Done()
+				return nil
+			}
+			go func() { _ = store.writeBackend(waitForEnd) }() // It times out too.
+			time.Sleep(Timeout * 3 / 4)
+			requireError(t, store.writeBackend(waitForEnd), "has not answered")
+			if duration := time.Since(startedAt); duration > Timeout*11/10 {
+				t.Errorf("the second call has failed after %v, expected %v", duration, Timeout)
+			}
+		})
+	}
 }
 
 // BenchmarkSwap measures what each store adds to a signature.
