@@ -20,7 +20,7 @@ import (
 const duplicate = "RJCT/AM05"
 
 func TestNewExportIsADuplicate(t *testing.T) {
-	const text = "<RmtInf><Ustrd>Flat 1</Ustrd></RmtInf>"
+	const text, creditor = "<RmtInf><Ustrd>Flat 1</Ustrd></RmtInf>", "<Cdtr><Nm>Birch</Nm></Cdtr>"
 	complete := testPayment{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 1}
 	for name, exports := range map[string][2]testPayment{
 		"only the UETR is kept":  {complete, {endToEndID: "other", uetrNumber: 1, amount: "5.00", ageDays: 1}},
@@ -28,6 +28,9 @@ func TestNewExportIsADuplicate(t *testing.T) {
 		"omitted UETR, new date": {complete, {endToEndID: "RENT", transactionID: "tx-1", ageDays: 1}},
 		"new UETR, TxId and text": {complete,
 			{endToEndID: "RENT", transactionID: "tx-2", uetrNumber: 2, trailer: text}},
+		"new UETR and name": {complete, {endToEndID: "RENT", uetrNumber: 2, trailer: creditor}},
+		"new UETR, name and date": {complete,
+			{endToEndID: "RENT", transactionID: "tx-1", uetrNumber: 2, ageDays: 1, trailer: creditor}},
 		"only the EndToEndId": {complete, {endToEndID: "RENT"}},
 		"other form of the IBAN": {complete,
 			{endToEndID: "RENT", uetrNumber: 2, account: "<Id><Othr><Id>de02 1</Id></Othr></Id>"}},
