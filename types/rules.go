@@ -189,6 +189,8 @@ type Rules struct {
 	// MaxRemovedKeys is the number of a member's removed keys with spending in the last
 	// day above which it can add no key. If it is 0, a removal discards the spending.
 	MaxRemovedKeys int
+	// ReservesRemovedKeys keeps a member's latest former owner and payment keys from being registered by another.
+	ReservesRemovedKeys bool
 	// MaxFormerOwnerKeys is the number of one member's latest owner keys whose Approvals the state
 	// ends one by one. If it is 0, they are valid again when the key returns.
 	MaxFormerOwnerKeys int
@@ -341,6 +343,7 @@ func buildProtocolRules() []Rules {
 	version6.ClearsDecryptionKey = true
 	version6.RegistersWithoutStake = true
 	version6.RelaysPairNotices = true
+	version6.ReservesRemovedKeys = true
 
 	return []Rules{version1, version2, version3, version4, version5, version6}
 }

@@ -11,7 +11,8 @@ import (
 // checkKeys accepts valid keys that are unused or belong to member, which may be nil.
 func (r *Registry) checkKeys(member *Member, keys ...types.PublicKey) types.Outcome {
 	for _, key := range keys {
-		if _, isUsed := r.keyOwners[key]; isUsed && (member == nil || !slices.Contains(joinKeys(member.OwnerKey, member.PaymentKeys), key)) {
+		isOwn := member != nil && slices.Contains(joinKeys(member.OwnerKey, member.PaymentKeys), key)
+		if _, isUsed := r.keyOwners[key]; !isOwn && (isUsed || r.isReservedForOther(member, key)) {
 			return types.OutcomeKeyInUse
 		}
 		if ed25519.ValidateKey(key) != nil {
@@ -26,6 +27,37 @@ func (r *Registry) checkKeys(member *Member, keys ...types.PublicKey) types.Outc
 		}
 	}
 	return types.OutcomeSettled
+}
+
+// isReservedForOther reports whether key is a former key of a member other than member, which may be nil. A registration
+// needs no private key, and a program that still has that key would take the new holder for its own member.
+func (r *Registry) isReservedForOther(member *Member, key types.PublicKey) bool {
+	if !r.Rules().ReservesRemovedKeys || (member != nil && slices.Contains(member.removedKeys, key)) {
+		return false
+	}
+	for index := range r.Members {
+		if slices.Contains(r.Members[index].removedKeys, key) {
+			return true
+		}
+	}
+	return false
+}
+
+// addReservedKeys returns spendingKeys, which are former keys of member, and its latest other former keys after a
+// change to currentKeys, oldest first.
+func addReservedKeys(member *Member, currentKeys, spendingKeys []types.PublicKey, rules *types.Rules) (keys []types.PublicKey) {
+	freeCount := getMaxSpendingKeys(rules) - len(spendingKeys)
+	for _, key := range slices.Backward(slices.Concat(member.removedKeys, joinKeys(member.OwnerKey, member.PaymentKeys))) {
+		switch {
+		case slices.Contains(keys, key):
+		case slices.Contains(spendingKeys, key):
+			keys = append(keys, key)
+		case freeCount > 0 && !slices.Contains(currentKeys, key):
+			keys, freeCount = append(keys, key), freeCount-1
+		}
+	}
+	slices.Reverse(keys)
+	return keys
 }
 
 func (r *Registry) replaceAllKeys(member *Member, operation *types.Operation) types.Outcome {
@@ -82,6 +114,9 @@ func (e *Execution) planKeyChange(member *Member, operation *types.Operation) (a
 		// Only additions are limited, so that a revocation always succeeds.
 		len(operation.PaymentKeys) > 0 && len(retainedKeys) > e.rules.MaxRemovedKeys:
 		return nil, types.OutcomeLimitExceeded
+	}
+	if e.rules.ReservesRemovedKeys {
+		retainedKeys = addReservedKeys(member, joinKeys(ownerKey, paymentKeys), retainedKeys, e.rules)
 	}
 	return func() {
 		if ownerKey != member.OwnerKey {

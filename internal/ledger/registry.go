@@ -55,7 +55,7 @@ type Member struct {
 	DecryptionKey types.PublicKey
 	// KeyHandovers are those of the member's latest key changes, in ledger order.
 	KeyHandovers []types.Ciphertext
-	// removedKeys are the former payment keys whose spending the registry keeps.
+	// removedKeys are the former payment keys whose spending the registry keeps, and the reserved former keys.
 	removedKeys []types.PublicKey
 	// stakeLimitHeight is the state of the rate limit on stake changes: the
 	// height at which the member's whole burst is available again.
