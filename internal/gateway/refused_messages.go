@@ -35,7 +35,7 @@ func isVoid(receipt *types.Receipt) bool {
 
 // recognizeResentPayments gives the first outcome to each payment of a message that conflicts only in its header or
 // its route. The first gateway may have had another directory.
-func (g *Gateway) recognizeResentPayments(ctx context.Context, r *run.Run) {
+func (g *Gateway) recognizeResentPayments(ctx context.Context, r *run.Run) error {
 	var indexes []int
 	var names []paymentName
 	for index := range r.Results {
@@ -44,7 +44,7 @@ func (g *Gateway) recognizeResentPayments(ctx context.Context, r *run.Run) {
 		}
 	}
 	if len(names) == 0 {
-		return
+		return nil
 	}
 	found, err := g.lookUpNames(ctx, names)
 	isRecognized := map[string]bool{}
@@ -63,6 +63,7 @@ func (g *Gateway) recognizeResentPayments(ctx context.Context, r *run.Run) {
 			r.Results[index], isRecognized[first.Receipt.ID] = first, true
 		}
 	}
+	return err
 }
 
 // withholdRefusedPayments removes the payments in r.Refusals from r.RemainingIndexes.

@@ -64,6 +64,17 @@ func TestResentMessageGetsTheFirstOutcome(t *testing.T) {
 	hub.requireBalance("member0/1", "99999995.00", "0.00")
 }
 
+func TestMessageWithAConflictSendsNothingNew(t *testing.T) {
+	n := startNetwork(t)
+	hub, uninformedHub := n.startGateway(0, useDirectory("4711,member1/0,NOTPROVIDED\n")), n.startGateway(0)
+	paid, added := newNumberedPayment(1, "1", "4711"), newNumberedPayment(2, "5", "member1/0")
+	hub.postPayment(formatCreditTransfer("first", paid)).requireCodes(http.StatusOK, "ACSC")
+	hub.postPayment(formatCreditTransfer("second", newNumberedPayment(1, "2", "4711"), added)).requireCodes(http.StatusConflict, "RJCT AM05 PDNG NARR")
+	hub.requireBalance("member0/1", "99999999.00", "0.00")
+	uninformedHub.postPayment(formatCreditTransfer("third", paid, added)).requireCodes(http.StatusOK, "ACSC ACSC")
+	hub.requireBalance("member0/1", "99999994.00", "0.00")
+}
+
 func TestTemporaryCauseUsesNoIDAndDelaysNoOtherPayment(t *testing.T) {
 	n := startNetwork(t)
 	hub := n.startGateway(0)

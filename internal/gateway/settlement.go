@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -101,7 +102,7 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 		} else {
 			turn.end = endTurn
 		}
-		g.recognizeResentPayments(ctx, &r)
+		err = cmp.Or(err, g.recognizeResentPayments(ctx, &r))
 	} else if refusal, err = g.checkAndSend(ctx, &r, startedAt); refusal != nil {
 		return nil, refusal
 	}
@@ -122,8 +123,8 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 
 // checkAndSend looks the payments up first, so a repeat gets its outcome even if it could not be sent now.
 func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time.Time) (refusal, err error) {
-	err = r.CheckPayments(ctx)
-	g.recognizeResentPayments(ctx, r)
+	r.ResolveConflicts = func() error { return g.recognizeResentPayments(ctx, r) }
+	err = r.CheckFile(ctx)
 	if withholdRefusedPayments(r); err != nil || len(r.RemainingIndexes) == 0 {
 		return nil, err
 	}
@@ -137,8 +138,7 @@ func (g *Gateway) checkAndSend(ctx context.Context, r *run.Run, requestTime time
 		part.RemainingIndexes = indexes
 		return part.SendLatest(ctx, g.signer.bindContext(ctx))
 	})
-	g.recognizeResentPayments(ctx, r)
-	return nil, err
+	return nil, cmp.Or(err, r.ResolveConflicts())
 }
 
 // prepareRemaining refuses a transfer only by a registry that is later than the request.

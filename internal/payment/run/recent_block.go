@@ -34,6 +34,9 @@ func (r *Run) CheckFile(ctx context.Context) error {
 			err = r.CheckPayments(ctx)
 		}
 	}
+	if err == nil && r.ResolveConflicts != nil {
+		err = r.ResolveConflicts()
+	}
 	if err == nil {
 		r.WithholdAfterConflict()
 	}

@@ -40,6 +40,8 @@ type Run struct {
 	Results []Result
 	// RemainingIndexes are those of the transfers that CheckPayments has found to be payable.
 	RemainingIndexes []int
+	// ResolveConflicts, unless nil, lets CheckFile replace the conflicts that are repeats, before they withhold anything.
+	ResolveConflicts func() error
 	// onAbsence, unless nil, is called concurrently for each lookup of an ID that is not used.
 	onAbsence func(*client.Lookup)
 }
