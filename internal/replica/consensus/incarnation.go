@@ -363,12 +363,14 @@ func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64
 }
 
 // recordDisplacement delays the next request of an incarnation that has lost its registration to another.
+// Hosts that reach each other need no delay, because one of them yields.
 func (i *incarnation) recordDisplacement(mustYield bool) {
 	const maxDisplacedCount = 2
+	_, hasPartner := i.pair.findPartner()
 	switch own := i.signerState.ID; {
 	case i.IsRegistered():
 		i.registeredID = own
-	case mustYield:
+	case mustYield || hasPartner:
 		i.registeredID, i.displacedCount, i.requestHeight = types.IncarnationID{}, 0, 0
 	case slices.Contains(i.requestedIDs, i.findOwnValidator().Incarnation.ID):
 		i.registeredID = types.IncarnationID{}

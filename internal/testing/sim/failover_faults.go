@@ -114,10 +114,9 @@ func (s *failoverScenario) changeStore(h *Host) {
 	s.scheduleRepair(h.Start)
 }
 
-// disablePartners keeps the other hosts of the key stopped, which makes a confirmation of h true. They return once
-// h has entered a later era, or when the faults end.
+// disablePartners keeps the other hosts of the key stopped, which makes a confirmation of h true. They return
+// once no confirmation is in force.
 func (s *failoverScenario) disablePartners(h *Host) {
-	era := s.Registry().Set.Era()
 	for _, other := range h.listPartners() {
 		if other.isDisabled || h.isDisabled {
 			continue
@@ -126,11 +125,11 @@ func (s *failoverScenario) disablePartners(h *Host) {
 		other.isDisabled = true
 		var enable func()
 		enable = func() {
-			if s.Elapsed() < s.faultsEndAt && (!h.IsRunning() || h.View().Era() <= era || h.hasConfirmedEra(h.View().Era())) {
-				s.Schedule(min(Slot, s.faultsEndAt-s.Elapsed()), enable)
+			if h.isConfirmationInForce() {
+				s.Schedule(Slot, enable)
 				return
 			}
-			other.isDisabled = false
+			h.confirmedEraCount, other.isDisabled = 0, false
 			other.Start()
 		}
 		s.scheduleLateRepair(enable)

@@ -384,3 +384,24 @@ func TestStandbyReplacesARelayedPrimaryWithoutAQuorum(t *testing.T) {
 		s.WaitWithin(takeoverDeadline+Slot, "takeover", func() bool { return standby.HasRole(peers.RoleActive) })
 	}
 }
+
+// The primary has lost its registration twice to incarnations that it has never reached, and that have ended.
+func TestTwiceReplacedPrimaryRegistersAtOnceBesideItsStandby(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.registerSecondHost(0)
+	reconnect := s.Cut([]*Host{primary}, []*Host{standby})
+	for range 2 {
+		s.WaitForRole(peers.RoleActive, primary)
+		heal := s.Isolate(primary)
+		standby.Start()
+		s.WaitForRole(peers.RoleActive, standby)
+		standby.CutPower()
+		heal()
+		s.WaitForRole(peers.RoleRecovering, primary)
+	}
+	// Without a quorum, the standby yields.
+	s.Cut([]*Host{standby}, s.Hosts[1:4])
+	reconnect()
+	standby.Start()
+	s.requireActiveWithin(finalityTarget, s.Hosts[:1])
+}

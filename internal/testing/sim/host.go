@@ -62,8 +62,9 @@ type Host struct {
 	mayLoseIncarnation              bool
 	// markedUntil is when the incarnation was last marked as a standby's, on that clock.
 	markedUntil time.Duration
-	// signedEraCount is one above the era of the last vote or approval, or zero.
-	signedEraCount uint64
+	// signedEraCount is one above the era of the last vote or approval, or zero. confirmedEraCount is the
+	// same for the last confirmation.
+	signedEraCount, confirmedEraCount uint64
 	// durableHeight is the highest height published since the last restore.
 	durableHeight uint64
 	// finalizedHashes has the tips since then.

@@ -37,7 +37,7 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 		}
 		c.incarnations.confirmedAt[h.incarnation], p.confirmedEntry = c.Elapsed(), new(entries[h.Node])
 	}
-	p.confirmedEra = p.turn.View.Era()
+	h.confirmedEraCount = p.turn.View.Era() + 1
 	p.recordConfirmationAttempt()
 	return true
 }
@@ -75,9 +75,14 @@ func (h *Host) canBeConfirmed() bool {
 	})
 }
 
-// hasConfirmedEra reports whether the running process has accepted a confirmation in era.
-func (h *Host) hasConfirmedEra(era uint64) bool {
-	return h.process.confirmedEntry != nil && h.process.confirmedEra == era
+// isConfirmationInForce reports whether the other host must stay disabled. That holds from a confirmation
+// until h has entered a later era, and the registry lists its incarnation.
+func (h *Host) isConfirmationInForce() bool {
+	if h.confirmedEraCount == 0 {
+		return false
+	}
+	entry := h.cluster.Registry().Validators[h.Node].Incarnation.ID
+	return !h.IsRunning() || h.View().Era() < h.confirmedEraCount || entry != h.incarnation
 }
 
 // canAttemptConfirmation adds the runbook's conditions that the process uses its digest store, and shows no rollback.

@@ -58,8 +58,6 @@ type process struct {
 	// It did so at confirmedAt, on that clock.
 	confirmedEntry *types.IncarnationID
 	confirmedAt    time.Duration
-	// confirmedEra is that of the last confirmation.
-	confirmedEra uint64
 	// linkedAt has the keys whose voting instances the process is connected to, while it and they are healthy.
 	linkedAt map[types.NodeID]time.Duration
 	// partnerLinkedAt is the same for the other hosts of the own key.
