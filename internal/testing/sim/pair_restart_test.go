@@ -289,3 +289,45 @@ func TestLoneStandbysDoNotMakeAStaleValidatorActive(t *testing.T) {
 	heal()
 	s.CheckConvergence()
 }
+
+// The pair reaches only validator 1. The proposals of both keys are lost, so the leader is beyond that relay.
+func TestPairTakesPartInAMassRestartThroughRelays(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{10, 10, 40, 40}})
+	pair := append(s.registerPairs(0), s.Hosts[0])
+	s.Cut(pair, s.Hosts[2:4])
+	s.Drop(func(m *Message) bool { return m.From.Node < 2 && m.Kind == wire.KindProposal })
+	rebootHosts(s.Hosts[2:4])
+	s.requireFinalityWithin(finalityDeadline)
+}
+
+func TestMassRestartOutlastsTheFaultsOfAPartner(t *testing.T) {
+	for name, fault := range map[string]func(s *Script, standby *Host){
+		"slow store": func(_ *Script, h *Host) { h.getStore().Delay = Slot / 2 },
+		"reboot after a query": func(_ *Script, h *Host) {
+			h.CrashBefore(func(effect Effect) bool { return effect.Kind == wire.KindPartnerApproval }, func() { rebootHosts([]*Host{h}) })
+		},
+		"silent predecessor": func(s *Script, h *Host) {
+			s.Isolate(h)
+			s.AddHost(0).Start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScript(t, Config{})
+			fault(s, s.registerPairs(0)[0])
+			rebootHosts(s.Hosts[1:4])
+			s.requireFinalityWithin(finalityDeadline)
+		})
+	}
+}
+
+// Over half of the stake is registered, and the standby answers probes but no query.
+func TestUnansweredPartnerQueriesDoNotPreventAMajorityPermit(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{26, 26, 38, 10}})
+	s.registerPairs(0)
+	s.DropKinds(wire.KindPartnerQuery)
+	undo := s.DropLeaderMessages()
+	rebootHosts(s.Hosts[2:4])
+	s.WaitForView(s.Hosts[0].View()+6, s.Hosts[:4]...)
+	undo()
+	s.requireFinalityWithin(finalityDeadline)
+}
