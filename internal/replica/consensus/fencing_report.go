@@ -109,7 +109,10 @@ func (e *Engine) describeWait(report *fencing.Report) string {
 		reason += ", or"
 	}
 	if wait.MissingMassRestartStake > 0 {
-		reason += fmt.Sprintf(" once a further %s is connected; largest absent: %v", formatShare(wait.MissingMassRestartStake, set), selectNamed(wait.Absent))
+		reason += fmt.Sprintf(" once a further %s is connected", formatShare(wait.MissingMassRestartStake, set))
+		if len(wait.Absent) > 0 {
+			reason += fmt.Sprintf("; largest absent: %v", selectNamed(wait.Absent))
+		}
 	}
 	if len(wait.HalfPairs) > 0 {
 		reason += fmt.Sprintf("; pairs that need their other host or a confirmation: %v", selectNamed(wait.HalfPairs))

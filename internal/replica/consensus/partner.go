@@ -15,9 +15,9 @@ import (
 // partnerExchange is the state, in one view, of the approvals that both hosts of a pair store (rule 14).
 // The partner stores a link first, so a signature exists only once both watermarks have it.
 type partnerExchange struct {
-	// requested has a zero link unless the voter waits for the partner. The query is repeated at repeatAt.
-	requested protocol.PartnerApproval
-	repeatAt  time.Duration
+	// requested has a zero link unless the voter waits for the partner. It has since requestedAt, and the query is repeated at repeatAt.
+	requested             protocol.PartnerApproval
+	requestedAt, repeatAt time.Duration
 	// received are the approvals that the partner has stored.
 	received []protocol.PartnerApproval
 }
@@ -31,7 +31,10 @@ func (e *Engine) awaitsPartner(link types.Link, terms types.PermitTerms) bool {
 // requestPartnerApproval takes the approval that the voter waits for.
 func (e *Engine) requestPartnerApproval(approval protocol.PartnerApproval) {
 	if approval != e.exchange.requested {
-		e.exchange.requested, e.exchange.repeatAt = approval, 0
+		e.exchange.requested, e.exchange.requestedAt, e.exchange.repeatAt = approval, e.ctx.Elapsed(), 0
+	}
+	if e.ctx.Elapsed()-e.exchange.requestedAt > e.ctx.Tuning().Views.SlowDiskDelay {
+		e.isPartnerSlow = true
 	}
 	partner, isConnected := e.incarnation.pair.findPartner()
 	if !isConnected || e.ctx.Elapsed() < e.exchange.repeatAt || e.status.GetHighestRound() < approval.Link.Source.Round {
@@ -68,14 +71,14 @@ func (e *Engine) storePartnerApproval(sender wire.Peer, query *protocol.PartnerQ
 	fence, link := e.buildFence(), query.Link
 	lacksFinalBlocks := e.IsBehindCheckpoint() || e.durable.getStoredHeight() > 0 || e.getProvenHeight() > 0
 	switch {
-	case fence == nil || lacksFinalBlocks || link == e.storingLink:
+	case fence == nil || lacksFinalBlocks || e.isStoringForPartner:
 	case link.View() != e.turn.View || e.status.GetHighestRound() < link.Source.Round:
 		e.sendStatus(sender)
 	default:
-		fence.Terms, fence.Listed, e.storingLink = query.Terms, query.Listed, link
+		fence.Terms, fence.Listed, e.isStoringForPartner = query.Terms, query.Listed, true
 		request := signer.Request{Approval: link, WithholdsApproval: true, Fence: fence}
 		e.durable.storeAndSign(request, func(response signer.Response, _ *protocol.Status) {
-			if e.storingLink = (types.Link{}); response.IsApproved {
+			if e.isStoringForPartner = false; response.IsApproved {
 				e.ctx.Send(sender, wire.KindPartnerApproval, codec.Encode(&query.PartnerApproval))
 			} else {
 				e.sendStatus(sender)

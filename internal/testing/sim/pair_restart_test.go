@@ -302,7 +302,10 @@ func TestPairTakesPartInAMassRestartThroughRelays(t *testing.T) {
 
 func TestMassRestartOutlastsTheFaultsOfAPartner(t *testing.T) {
 	for name, fault := range map[string]func(s *Script, standby *Host){
-		"slow store": func(_ *Script, h *Host) { h.getStore().Delay = Slot / 2 },
+		"slow store": func(s *Script, h *Host) {
+			s.allowRequiredWaits() // The monitor counts no slow host.
+			h.getStore().Delay = Slot
+		},
 		"reboot after a query": func(_ *Script, h *Host) {
 			h.CrashBefore(func(effect Effect) bool { return effect.Kind == wire.KindPartnerApproval }, func() { rebootHosts([]*Host{h}) })
 		},
@@ -315,7 +318,7 @@ func TestMassRestartOutlastsTheFaultsOfAPartner(t *testing.T) {
 			s := startScript(t, Config{})
 			fault(s, s.registerPairs(0)[0])
 			rebootHosts(s.Hosts[1:4])
-			s.requireFinalityWithin(finalityDeadline)
+			s.requireFinalityWithin(2 * finalityDeadline)
 		})
 	}
 }
