@@ -165,9 +165,8 @@ type Engine struct {
 	exchange partnerExchange
 	// isStoringForPartner keeps the queries of ended views from queueing on a slow disk. The partner repeats its latest.
 	isStoringForPartner bool
-	// isPartnerSlow says that the partner has delayed an approval since the last block. The process then reports
-	// being slow, so that a mass restart that needs it gets longer limits.
-	isPartnerSlow bool
+	// hasAwaitedPartner says that an approval has needed the partner since the last block.
+	hasAwaitedPartner bool
 	slowSigners slowSignerCheck
 }
 
@@ -332,7 +331,7 @@ func (e *Engine) setRole(role peers.Role) {
 func (e *Engine) updateSelfDiagnosis() {
 	// A slow host that leads orders only a part of the slot's batches (journal/slow-hosts-as-leaders.md).
 	isHostSlow := e.isFenced() && e.ctx.Timeline.IsHostSlow(e.ctx.Tuning().Views.SlowHostDelay)
-	e.Peers.SetSlow(isHostSlow || e.isPartnerSlow || e.durable.isSlow() || e.durable.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
+	e.Peers.SetSlow(isHostSlow || e.isPartnerSlow() || e.durable.isSlow() || e.durable.isHung() || (e.version4 != nil && e.version4.IsBlocked()))
 }
 
 // getProvenHeight returns the highest missing block that a peer has proven to be final, or zero.
@@ -380,7 +379,7 @@ func (e *Engine) finishMessage(resolved *pendingMessage) {
 
 func (e *Engine) recordTip() {
 	registry := e.Chain.Registry()
-	e.tip, e.isPartnerSlow = registry, false
+	e.tip, e.hasAwaitedPartner = registry, false
 	node, isListed := registry.FindNodeByKey(e.TransportKey.PublicKey())
 	if isListed {
 		e.Peers.SetSelf(node.ID)

@@ -15,9 +15,9 @@ import (
 // partnerExchange is the state, in one view, of the approvals that both hosts of a pair store (rule 14).
 // The partner stores a link first, so a signature exists only once both watermarks have it.
 type partnerExchange struct {
-	// requested has a zero link unless the voter waits for the partner. It has since requestedAt, and the query is repeated at repeatAt.
-	requested             protocol.PartnerApproval
-	requestedAt, repeatAt time.Duration
+	// requested has a zero link unless the voter waits for the partner. The query is repeated at repeatAt.
+	requested protocol.PartnerApproval
+	repeatAt  time.Duration
 	// received are the approvals that the partner has stored.
 	received []protocol.PartnerApproval
 }
@@ -31,10 +31,7 @@ func (e *Engine) awaitsPartner(link types.Link, terms types.PermitTerms) bool {
 // requestPartnerApproval takes the approval that the voter waits for.
 func (e *Engine) requestPartnerApproval(approval protocol.PartnerApproval) {
 	if approval != e.exchange.requested {
-		e.exchange.requested, e.exchange.requestedAt, e.exchange.repeatAt = approval, e.ctx.Elapsed(), 0
-	}
-	if e.ctx.Elapsed()-e.exchange.requestedAt > e.ctx.Tuning().Views.SlowDiskDelay {
-		e.isPartnerSlow = true
+		e.exchange.requested, e.exchange.repeatAt, e.hasAwaitedPartner = approval, 0, true
 	}
 	partner, isConnected := e.incarnation.pair.findPartner()
 	if !isConnected || e.ctx.Elapsed() < e.exchange.repeatAt || e.status.GetHighestRound() < approval.Link.Source.Round {
@@ -44,6 +41,13 @@ func (e *Engine) requestPartnerApproval(approval protocol.PartnerApproval) {
 	e.ctx.Send(partner.Peer, wire.KindPartnerQuery, codec.Encode(&protocol.PartnerQuery{
 		PartnerApproval: approval, Listed: e.findListedID(approval.Terms, partner.Notice.ID), Status: *e.status.Content(),
 	}))
+}
+
+// isPartnerSlow makes the process report being slow, so that a mass restart that needs it gets longer limits. A
+// missing answer does not count, because the partner may refuse the view, which must then end in time.
+func (e *Engine) isPartnerSlow() bool {
+	partner, _ := e.incarnation.pair.findPartner()
+	return e.hasAwaitedPartner && partner.IsSlow
 }
 
 func (e *Engine) handlePartnerApproval(sender wire.Peer, approval *protocol.PartnerApproval) {

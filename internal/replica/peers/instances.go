@@ -18,6 +18,8 @@ type Instance struct {
 	HasStated, HasAnswered bool
 	// HeardAt is the time of its last presence.
 	HeardAt time.Duration
+	// IsSlow is its own diagnosis.
+	IsSlow bool
 }
 
 // Listener takes part in the choice among a key's instances (rule 14).
@@ -53,7 +55,7 @@ func (p *Pairs) SortInstances(node types.NodeID) {
 
 func (p *Pairs) describeInstance(source *Record) Instance {
 	return Instance{
-		Peer: source.Peer, Role: source.Role, Height: source.height, HeardAt: source.HeardAt,
+		Peer: source.Peer, Role: source.Role, Height: source.height, HeardAt: source.HeardAt, IsSlow: source.isSlow,
 		HasStated: source.HeardAt != 0, HasAnswered: source.ConfirmedAt != 0,
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/types"
 )
@@ -144,6 +146,9 @@ func (s *failoverScenario) selectRestorable(hosts []*Host) (selected []*Host) {
 // restoreBackup uses `marrow restore` or a snapshot of the file system, and leaves h stopped.
 func (s *failoverScenario) restoreBackup(h *Host, backup Backup) {
 	s.firstCurrentEras[h] = s.Registry().Set.Era() + 1
+	if s.drawBool(0.8) {
+		h.home = vfs.NewCrashableMem() // Its checkpoint would show the later blocks.
+	}
 	if backup.disk != nil && s.drawBool(0.5) {
 		h.RestoreByCommand(backup)
 	} else {

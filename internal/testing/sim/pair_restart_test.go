@@ -58,11 +58,13 @@ func TestFormerPrimariesCompleteNoMassRestart(t *testing.T) {
 // The standby finalizes with 52%, which is then restored beside its registered primary.
 func TestRegisteredPrimaryCompletesNoMassRestartWithoutItsStandby(t *testing.T) {
 	runForPairKinds(t, []uint64{26, 26, 18, 30}, []types.NodeID{2}, func(s *Script, standbys []*Host) {
-		restore := planRestore(s.Hosts[:2]...)
+		restores := []func(){planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1])}
 		heal := s.Isolate(s.Hosts[2:4]...)
 		s.WaitForBlocks(3, s.Hosts[:2]...)
 		standbys[0].Kill()
-		restore()
+		for _, restore := range restores {
+			restore()
+		}
 		heal()
 		s.requireNoBlockAt(s.Hosts[3], 12)
 		standbys[0].Start()
@@ -333,4 +335,17 @@ func TestUnansweredPartnerQueriesDoNotPreventAMajorityPermit(t *testing.T) {
 	s.WaitForView(s.Hosts[0].View()+6, s.Hosts[:4]...)
 	undo()
 	s.requireFinalityWithin(finalityDeadline)
+}
+
+// The partner's store loses its digest, so that it has a new ID when it should answer.
+func TestPartnerThatRefusesAViewDoesNotProlongIt(t *testing.T) {
+	s := startScript(t, Config{})
+	standby := s.registerPairs(0)[0]
+	undo := s.DropLeaderMessages()
+	rebootHosts(s.Hosts[1:4])
+	s.WaitForView(s.Hosts[0].View()+2, s.Hosts[:4]...)
+	standby.emptyStore()
+	undo()
+	s.WaitWithin(finalityTarget, "new incarnation", func() bool { return standby.mayLoseIncarnation && standby.swappedIncarnation != types.IncarnationID{} })
+	s.requireFinalityWithin(finalityTarget)
 }
