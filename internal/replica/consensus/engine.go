@@ -167,7 +167,7 @@ type Engine struct {
 	isStoringForPartner bool
 	// hasAwaitedPartner says that an approval has needed the partner since the last block.
 	hasAwaitedPartner bool
-	slowSigners slowSignerCheck
+	slowSigners       slowSignerCheck
 }
 
 // New returns an engine that continues from what the signer had stored.
