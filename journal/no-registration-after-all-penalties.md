@@ -8,4 +8,7 @@
 
 **Cost.** In that state, a member that signs a registration with an ID that the ledger has forgotten can give it a second outcome, if the node that it asks lacks the history. No transfer can settle then.
 
+**The runbook.** On real processes, every member paid again after one, three or all of four validators were penalized and replaced. With all five archive nodes of a pruned network penalized
+and stopped, members without a node could not pay, since the next list could not fetch the history. They could while those nodes ran, so the runbook now keeps them running. After 7,200 blocks, only a successor helps.
+
 **Test.** `TestOnlyARegistrationWithoutAnyStakeNeedsNoKeeper`, with two mutants.

@@ -43,7 +43,7 @@ type EvidenceFiles struct {
 type reportFile struct {
 	report *types.ForkReport
 	File   string `json:"file"`
-	*client.ForkReportResult
+	client.ForkReportResult
 }
 
 func (f *EvidenceFiles) AddFile(path string) error {
@@ -82,25 +82,34 @@ func submitEvidence(ctx context.Context, a *app.App, paths []string) error {
 				return fmt.Errorf("%s: %w", paths[index], err)
 			}
 		}
-		// The reports come first, since an old fork halts no node once its offenders are penalized.
-		for index := range files.reports {
-			var err error
-			file := &files.reports[index]
-			if file.ForkReportResult, err = c.SubmitForkReport(ctx, file.report); err != nil {
-				return fmt.Errorf("%s: %w", file.File, err)
-			}
-			if file.IsHalted {
-				a.PrintNote("%s: the node has halted, and passes the fork on to its peers", file.File)
-			} else {
-				a.PrintNote("%s: the node keeps running, since the fork is older than the unbonding period", file.File)
-			}
-		}
+		// The reports come first, since an old fork halts no node once its offenders are penalized. A node
+		// that refuses one, like those of earlier releases, still gets its evidence.
+		reportsErr := submitForkReports(ctx, a, c, files.reports)
 		response, err := c.SubmitEvidence(ctx, files.request)
-		if err != nil {
-			return err
+		if err == nil {
+			err = reportEvidenceResults(a, files.reports, slices.Concat(files.votePaths, files.evidencePaths), slices.Concat(response.Votes, response.Evidence))
 		}
-		return reportEvidenceResults(a, files.reports, slices.Concat(files.votePaths, files.evidencePaths), slices.Concat(response.Votes, response.Evidence))
+		return errors.Join(reportsErr, err)
 	})
+}
+
+// submitForkReports adds the node's answers to files.
+func submitForkReports(ctx context.Context, a *app.App, c *app.Connection, files []reportFile) (refusals error) {
+	for index := range files {
+		file := &files[index]
+		result, err := c.SubmitForkReport(ctx, file.report)
+		switch {
+		case err != nil:
+			refusals = errors.Join(refusals, fmt.Errorf("%s: the node has not accepted the fork report: %w", file.File, err))
+			continue
+		case result.IsHalted:
+			a.PrintNote("%s: the node has halted, and passes the fork on to its peers", file.File)
+		default:
+			a.PrintNote("%s: the node keeps running, since the fork is older than the unbonding period", file.File)
+		}
+		file.IsHalted = result.IsHalted
+	}
+	return refusals
 }
 
 func reportEvidenceResults(a *app.App, reports []reportFile, paths []string, answers []client.EvidenceResult) error {
