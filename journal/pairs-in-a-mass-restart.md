@@ -18,6 +18,7 @@
 | Does the partner execute the block? | It adopts the sender's proofs with their blocks, because its watermark excludes lower sources after a takeover. It fetches the block while J is collected, so F rarely waits for it. |
 | How does a leader list the partner? | The voting host names it in a `pair_notice`. A leader may reach only that host, or reach it only through relays. |
 | Why a new message? | A node of 6412435f refuses a longer notice, but is not sent a kind that it lacks. Its relays refuse such a kind, so pair notices are relayed only from version 6. |
+| What if a node ignores the notice? | A node behind its checkpoint dropped it, and later listed no partner, so its mass restarts failed. One seed of 800 showed that. It now handles pair notices like the others. |
 | What about a pair without a second address? | Each host writes `data/partner` when they meet. The listing of a second address deletes that file, so the removal of the address ends the pair. A standby that still answers after the removal writes it again. |
 | What if the partner is slow? | With a store delay of one slot, no mass restart completed in 100 slots: the others timed out each view, and stale queries queued on its disk. It now stores one query at a time, and the waiting host repeats its report of being slow, which lengthens the limits. Counting any late answer as slow failed 14 of about 700 seeds: a partner that refused a view held it open for 6 slots. |
 | Does a confirmation end a pair? | No. The operator may start the other host later, across a partition. It waives the partner for one era, in memory, and only until that host is heard. |

@@ -206,7 +206,8 @@ func (r *Replica) openChain() (err error) {
 
 // syncKinds are the messages that a node handles while its checkpoint is ahead (rule 28).
 var syncKinds = []wire.Kind{
-	wire.KindPresence, wire.KindIncarnation, wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
+	wire.KindPresence, wire.KindIncarnation, wire.KindPairNotice,
+	wire.KindSyncRequest, wire.KindSyncResponse, wire.KindSnapshotRequest, wire.KindSnapshotResponse,
 	wire.KindErasRequest, wire.KindErasResponse, wire.KindStepsRequest, wire.KindStepsResponse,
 	wire.KindPieceRequest, wire.KindPieceResponse, wire.KindFrontierRequest, wire.KindFrontierResponse,
 }

@@ -349,3 +349,21 @@ func TestPartnerThatRefusesAViewDoesNotProlongIt(t *testing.T) {
 	s.WaitWithin(finalityTarget, "new incarnation", func() bool { return standby.mayLoseIncarnation && standby.swappedIncarnation != types.IncarnationID{} })
 	s.requireFinalityWithin(finalityTarget)
 }
+
+// The restored validators ignore most messages until they have the block of their checkpoint, and a notice comes only once.
+func TestLeadersBehindTheirCheckpointsLearnOfAPartner(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{45, 30, 25}})
+	s.registerPairs(0)
+	restore := planRestore(s.Hosts[1:3]...)
+	for _, h := range s.Hosts[1:3] {
+		rebootHosts([]*Host{h})
+		s.WaitForRole(peers.RoleActive, h)
+	}
+	s.WaitForBlocks(8, s.Hosts...)
+	s.Drop(func(m *Message) bool { return m.From.Node == 0 && m.Kind == wire.KindProposal })
+	restore()
+	if !s.Hosts[1].Replica().Consensus.IsBehindCheckpoint() {
+		t.Fatal("the restored validator is not behind its checkpoint")
+	}
+	s.requireFinalityWithin(2 * finalityDeadline)
+}
