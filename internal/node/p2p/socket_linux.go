@@ -22,6 +22,9 @@ const (
 	cappedUserTimeoutMillis = 20_000
 	// Otherwise the interval doubles (0.2, 0.4, 0.8, 1.6, 3.2 s), and a redial is soon faster.
 	uncappedUserTimeoutMillis = 4000
+
+	// congestionControl keeps its rate under random loss. With CUBIC, 80 ms and 0.5% loss leave a connection 0.3 MB/s.
+	congestionControl = "bbr"
 )
 
 func setSocketOptions(descriptor int) error {
@@ -30,6 +33,7 @@ func setSocketOptions(descriptor int) error {
 		userTimeoutMillis = uncappedUserTimeoutMillis
 	}
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinOption, minRetransmissionMicros) // Older kernels keep their default.
+	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl) // So do those without it.
 	err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis),
 		// About one unsent frame can precede a message of a higher priority in the kernel.
