@@ -89,15 +89,35 @@ func (b *Broadcaster) listBatchRelays() types.Bitmap {
 			relays = relays.Intersect(stated)
 		}
 	}
-	if others := relays.Subtract(b.signers[0].Union(b.signers[1])); 5*others.Count() > 4*relays.Count() {
-		return others
+	all, busiest := b.listSigners()
+	for _, signers := range []types.Bitmap{all, busiest} {
+		if others := relays.Subtract(signers); 5*others.Count() > 4*relays.Count() {
+			return others
+		}
 	}
 	return relays
 }
 
+// listSigners returns those of the recent large batches, and those of them that have sent over twice their mean.
+func (b *Broadcaster) listSigners() (all, busiest types.Bitmap) {
+	totalBytes := 0
+	for _, view := range b.signedBytes {
+		for signer, sizeBytes := range view {
+			all.Add(signer)
+			totalBytes += sizeBytes
+		}
+	}
+	for signer := range all.All() {
+		if (b.signedBytes[0][signer]+b.signedBytes[1][signer])*all.Count() > 2*totalBytes {
+			busiest.Add(signer)
+		}
+	}
+	return all, busiest
+}
+
 func (b *Broadcaster) holdBatch(key Key, held *heldItem) {
 	if b.held[key] = held; len(held.batch.transactions) >= b.tuning.BundleBytes {
-		b.signers[0].Add(held.batch.signer)
+		b.signedBytes[0][held.batch.signer] += len(held.batch.transactions)
 	}
 }
 

@@ -77,20 +77,23 @@ type Broadcaster struct {
 	// healthy caches the failure detector's verdicts until healthyExpiresAt.
 	healthy          types.Bitmap
 	healthyExpiresAt time.Duration
-	// signers are those of the large batches of the current and the previous view.
-	signers [2]types.Bitmap
+	// signedBytes has, by signer, the large batches of the current and the previous view.
+	signedBytes [2]map[types.NodeID]int
 }
 
 // New returns a broadcaster that signs with the transport key.
 func New(ctx *loop.Context, table *peers.Table, key *ed25519.PrivateKey) *Broadcaster {
-	return &Broadcaster{ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, key: key, held: map[Key]*heldItem{}}
+	return &Broadcaster{
+		ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, key: key, held: map[Key]*heldItem{},
+		signedBytes: [2]map[types.NodeID]int{{}},
+	}
 }
 
 // HandleTurn drops the segments of views that have passed.
 func (b *Broadcaster) HandleTurn(turn schedule.Turn) {
 	if turn.View != b.turn.View {
 		b.ownPayloads = nil
-		b.leaderRelays, b.signers = [2]types.Bitmap{1: b.leaderRelays[0]}, [2]types.Bitmap{1: b.signers[0]}
+		b.leaderRelays, b.signedBytes = [2]types.Bitmap{1: b.leaderRelays[0]}, [2]map[types.NodeID]int{{}, b.signedBytes[0]}
 	}
 	b.turn = turn
 	maps.DeleteFunc(b.held, func(_ Key, held *heldItem) bool {
