@@ -32,7 +32,7 @@ func setSocketOptions(descriptor int) error {
 	if unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMaxOption, maxRetransmissionMillis) != nil {
 		userTimeoutMillis = uncappedUserTimeoutMillis
 	}
-	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinOption, minRetransmissionMicros) // Older kernels keep their default.
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, tcpRTOMinOption, minRetransmissionMicros)  // Older kernels keep their default.
 	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl) // So do those without it.
 	err := errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis),
