@@ -98,7 +98,8 @@ func (b *Broadcaster) listBatchRelays() types.Bitmap {
 	return relays
 }
 
-// listSigners returns those of the recent large batches, and those of them that have sent over twice their mean.
+// listSigners returns those of the recent large batches, and those of them that have sent over three times their
+// mean, and more than a disseminator's usual part of two blocks.
 func (b *Broadcaster) listSigners() (all, busiest types.Bitmap) {
 	totalBytes := 0
 	for _, view := range b.signedBytes {
@@ -108,7 +109,8 @@ func (b *Broadcaster) listSigners() (all, busiest types.Bitmap) {
 		}
 	}
 	for signer := range all.All() {
-		if (b.signedBytes[0][signer]+b.signedBytes[1][signer])*all.Count() > 2*totalBytes {
+		sizeBytes := b.signedBytes[0][signer] + b.signedBytes[1][signer]
+		if sizeBytes*all.Count() > 3*totalBytes && sizeBytes > 2*b.tuning.BytesPerDisseminator {
 			busiest.Add(signer)
 		}
 	}

@@ -23,7 +23,7 @@ func TestBusyDisseminatorRelaysNoBatchesAlsoAmongManySigners(t *testing.T) {
 	if relays := b.listBatchRelays(); relays.Count() != all.Count() {
 		t.Errorf("%d of %d validators relay beside many equal signers, expected all", relays.Count(), all.Count())
 	}
-	holdBatches(busy, 4)
+	holdBatches(busy, 2*b.tuning.BytesPerDisseminator/b.tuning.BundleBytes+1)
 	if relays := b.listBatchRelays(); relays.Has(busy) || relays.Count() != all.Count()-1 {
 		t.Errorf("the relays are %v, expected all but %d", relays, busy)
 	}
