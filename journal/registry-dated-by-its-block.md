@@ -14,3 +14,4 @@ A refusal needs a block whose parent is current. Readiness keeps its former boun
 **Tests.** `TestKeysAreDatedByTheBlockOfTheirProof`, and the payments to new accounts in `TestNegativeAnswerOfARouteNeedsACurrentBlock`.
 
 **Cost.** A refusal takes up to two slots. If the gateway's clock is more than about a slot ahead, payments with details wait for the difference.
+With 2 s slots and nodes of 6412435f, they took 2 s with a clock 20 s behind or 3 s ahead, 6 s with one 8 s ahead, and 18 s with one 20 s ahead. Holds without details took 2 s with each.

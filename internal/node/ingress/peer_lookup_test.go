@@ -439,3 +439,26 @@ func TestPeerLookupRepliesBeforeTheTimeoutOfItsPeer(t *testing.T) {
 		t.Fatalf("the reply has %d IDs after %v, expected several within %v", answeredCount, duration, timeout)
 	}
 }
+
+func TestOneTimeoutDoesNotDiscardTheEarlierReplies(t *testing.T) {
+	const idCount, firstReplyIDCount = 300, 256
+	old := apitest.NewTransfers("old", idCount)
+	var hasTimedOut sync.Map
+	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
+		// A reply starts with its number of IDs.
+		if len(reply) < 4 || binary.BigEndian.Uint32(reply) != idCount-firstReplyIDCount {
+			return reply
+		} else if _, isRepeat := hasTimedOut.LoadOrStore(validator, true); !isRepeat {
+			return nil
+		}
+		return reply
+	})
+	query := client.LookupRequest{Member: payer}
+	for _, transfer := range old {
+		query.IDs = append(query.IDs, transfer.ID)
+	}
+	lookups, err := f.node.Ingress.Lookup(t.Context(), &query)
+	if err != nil || lookups[idCount-1].Status != types.StatusSettled {
+		t.Fatalf("the error is %v, expected the outcomes of all IDs", err)
+	}
+}

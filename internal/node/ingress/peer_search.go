@@ -93,6 +93,8 @@ type peerQuery struct {
 	node      types.NodeID
 	stake     uint64
 	remaining []*remoteID
+	// hasProgressed is set if the last request got a valid reply.
+	hasProgressed bool
 }
 
 // searchPeers fails if it has the answer for none of ids.
@@ -174,9 +176,11 @@ func (s *peerSearch) runRound(ctx context.Context, queries []peerQuery, required
 	replyCount := len(slices.DeleteFunc(slices.Clone(replies), func(reply []byte) bool { return len(reply) == 0 }))
 	for index, reply := range replies {
 		// With enough replies, a missing one may only have been slower.
-		mayBeSlow := len(reply) == 0 && replyCount >= requiredCount
-		if !mayBeSlow && s.applyReply(&queries[index], reply) != nil {
-			queries[index].remaining = nil
+		// One timeout also does not discard the earlier replies of a long search.
+		query := &queries[index]
+		mayBeSlow := len(reply) == 0 && (replyCount >= requiredCount || query.hasProgressed)
+		if query.hasProgressed = !mayBeSlow && s.applyReply(query, reply) == nil; !mayBeSlow && !query.hasProgressed {
+			query.remaining = nil
 		}
 	}
 	return nil
