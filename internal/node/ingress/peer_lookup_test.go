@@ -443,12 +443,12 @@ func TestPeerLookupRepliesBeforeTheTimeoutOfItsPeer(t *testing.T) {
 func TestOneTimeoutDoesNotDiscardTheEarlierReplies(t *testing.T) {
 	const idCount, firstReplyIDCount = 300, 256
 	old := apitest.NewTransfers("old", idCount)
-	var hasTimedOut sync.Map
+	var lastCountByValidator sync.Map
 	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
 		// A reply starts with its number of IDs.
-		if len(reply) < 4 || binary.BigEndian.Uint32(reply) != idCount-firstReplyIDCount {
-			return reply
-		} else if _, isRepeat := hasTimedOut.LoadOrStore(validator, true); !isRepeat {
+		if len(reply) < 4 || binary.BigEndian.Uint32(reply) == 1 {
+			return reply // This answers a background probe.
+		} else if lastCount, _ := lastCountByValidator.Swap(validator, binary.BigEndian.Uint32(reply)); lastCount == uint32(firstReplyIDCount) {
 			return nil
 		}
 		return reply
