@@ -195,7 +195,7 @@ func (n *node) serve(index *history.Index) error {
 	r := n.replica
 	submissions := ingress.New(ingress.Config{
 		Genesis: n.home.Genesis, Scheme: r.Context.Scheme, Ledger: r.Ledger, History: index, Node: n,
-		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Now: r.Context.Now,
+		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Keeperless: r.Pool.Keeperless, Now: r.Context.Now,
 		CapacityFactor: ingress.ComputeCapacityFactor(), GetAdmissionDelay: r.Pool.Admissions.GetDelay,
 	})
 	r.Context.IDs = index

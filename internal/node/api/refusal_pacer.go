@@ -47,8 +47,9 @@ func newRefusalPacer(slot time.Duration) refusalPacer {
 func (p refusalPacer) paceAnswer(
 	ctx context.Context, attempt submissionAttempt, sizeBytes int64, response any, err error,
 ) {
-	cost, isOverloaded := 1+float64(sizeBytes)/bytesPerRefusal, apitypes.GetCode(err) == apitypes.CodeOverloaded
-	if attempt.refusal.SetPresent(isOverloaded); isOverloaded {
+	cost, code := 1+float64(sizeBytes)/bytesPerRefusal, apitypes.GetCode(err)
+	attempt.refusal.SetPresent(code == apitypes.CodeOverloaded)
+	if code == apitypes.CodeOverloaded || code == apitypes.CodeHistoryIncomplete {
 		ctx, cancel := context.WithTimeout(ctx, maxRefusalDelay)
 		defer cancel()
 		if attempt.isRetry {

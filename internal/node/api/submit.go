@@ -44,7 +44,10 @@ type submitRequest struct {
 // checkCapacity refuses a request by the prefix of its body. A bulk request is refused whole if
 // one of its first transactions would be, and another if all would be, which makes overload cheap.
 func (s *Server) checkCapacity(e *exchange, prefix []byte) (err error) {
-	if e.attempt = s.describeAttempt(e.request, prefix); e.attempt.isRetry {
+	if s.config.Ingress.HasKeeperlessMembers() {
+		err = s.config.Ingress.CheckKeepers(sampleTransactions(prefix, sampledTransactionCount))
+	}
+	if e.attempt = s.describeAttempt(e.request, prefix); err == nil && e.attempt.isRetry {
 		sizeBytes := base64.StdEncoding.DecodedLen(max(int(e.request.ContentLength), len(prefix)))
 		err = s.config.Ingress.AdmitRetry(sampleTransactions(prefix, 1), sizeBytes)
 	}

@@ -22,8 +22,9 @@ const (
 )
 
 var (
-	errMempoolFull = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's transaction queue for this member is full")
-	errCatchingUp  = apitypes.NewProblem(apitypes.CodeNotReady, "the node is catching up")
+	errMempoolFull      = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's transaction queue for this member is full")
+	errKeeperlessMember = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", mempool.ErrNoKeeper)
+	errCatchingUp       = apitypes.NewProblem(apitypes.CodeNotReady, "the node is catching up")
 )
 
 // Submit admits encoded transactions, and waits at most wait for their final
@@ -64,6 +65,7 @@ func (in *Ingress) SubmitInline(ctx context.Context, encoded [][]byte) (*apitype
 // screenTransactions refuses the transactions that exceed a quota or have invalid signatures.
 func (in *Ingress) screenTransactions(submissions group) {
 	in.refuseOverQuota(submissions)
+	in.refuseKeeperless(submissions)
 	batch := ed25519.AcquireBatch()
 	defer batch.Release()
 	unverified := submissions.listOpen()
@@ -176,7 +178,7 @@ func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitype
 			// Only the pending table, which follows block time, declares an expiry.
 			selected[index].isForwarded = true
 		case errors.Is(verdict, mempool.ErrNoKeeper):
-			selected[index].problem = apitypes.NewProblem(apitypes.CodeHistoryIncomplete, "%v", verdict)
+			selected[index].problem = errKeeperlessMember
 		case errors.Is(verdict, mempool.ErrFull):
 			selected[index].problem = errMempoolFull
 		default:

@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/types"
 )
 
@@ -104,11 +105,52 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	if !in.IsFull() {
 		return
 	}
-	transactions, digests := in.pending.listOverQuota(submissions, in.config.Quota)
-	if len(transactions) == 0 {
+	transactions, digests := in.pending.listNew(submissions, func(raw *mempool.Transaction) bool {
+		hasQuota := ledger.CountsAsOperation(&raw.RawTransaction) || in.config.Quota.HasCapacity(raw.Member)
+		return !hasQuota || !in.pending.hasCapacity(raw.MemberName)
+	})
+	if len(transactions) > 0 {
+		in.config.Quota.RecordRefusal()
+		in.refuseUnlessFinal(transactions, digests, errMempoolFull)
+	}
+}
+
+// HasKeeperlessMembers reports whether CheckKeepers can refuse a submission.
+func (in *Ingress) HasKeeperlessMembers() bool {
+	return in.config.Keeperless != nil && in.config.Keeperless.IsFull()
+}
+
+// CheckKeepers is like CheckCapacity. It returns the problem history_incomplete if all of sample is one member's, and
+// would be refused for lack of a keeper.
+func (in *Ingress) CheckKeepers(sample [][]byte) error {
+	s, err := parseSubmission(sample, parseHead)
+	if err != nil || len(sample) == 0 {
+		return err
+	}
+	in.refuseKeeperless(group{s})
+	for index := range s.transactions {
+		if next := &s.transactions[index]; next.problem != errKeeperlessMember || next.raw.MemberName != s.member {
+			return nil
+		}
+	}
+	return errKeeperlessMember
+}
+
+// refuseKeeperless is like refuseOverQuota for the payments of members whose earlier ones wait for a keeper.
+func (in *Ingress) refuseKeeperless(submissions group) {
+	if !in.HasKeeperlessMembers() {
 		return
 	}
-	in.config.Quota.RecordRefusal()
+	transactions, digests := in.pending.listNew(submissions, func(raw *mempool.Transaction) bool {
+		return !raw.IsOperation && in.config.Keeperless.IsRefused(raw.MemberName)
+	})
+	if len(transactions) > 0 {
+		in.refuseUnlessFinal(transactions, digests, errKeeperlessMember)
+	}
+}
+
+// refuseUnlessFinal gives problem to those of transactions whose first IDs, which are digests, have no outcome.
+func (in *Ingress) refuseUnlessFinal(transactions []*transaction, digests []types.IDDigest, problem *apitypes.Problem) {
 	// These are repeats, and their lookups would wait for the archive.
 	for _, index := range slices.Backward(in.config.History.MatchArchivedIDs(digests)) {
 		transactions, digests = slices.Delete(transactions, index, index+1), slices.Delete(digests, index, index+1)
@@ -119,7 +161,7 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	}
 	for index, position := range positions {
 		if !position.HasOutcome() {
-			transactions[index].problem = errMempoolFull
+			transactions[index].problem = problem
 		}
 	}
 }

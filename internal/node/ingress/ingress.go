@@ -48,6 +48,12 @@ type Quota interface {
 	AdmitRetry(member string, sizeBytes int) bool
 }
 
+// KeeperlessMembers is implemented by mempool.KeeperlessMembers.
+type KeeperlessMembers interface {
+	IsFull() bool
+	IsRefused(member string) bool
+}
+
 // History is the part of history.Index that ingress reads.
 type History interface {
 	Coverage() history.Coverage
@@ -73,7 +79,7 @@ type Store interface {
 	ReadHistoryPath(height, laterHeight uint64) (types.HistoryPath, error)
 }
 
-// Config holds the dependencies of an Ingress. All but the last two are required.
+// Config holds the dependencies of an Ingress. All but the last three are required.
 type Config struct {
 	Genesis *types.Genesis
 	Scheme  bls.Scheme
@@ -87,6 +93,7 @@ type Config struct {
 	CapacityFactor int
 	// GetAdmissionDelay, unless nil, is mempool.AdmissionSchedule.GetDelay.
 	GetAdmissionDelay func() time.Duration
+	Keeperless        KeeperlessMembers
 }
 
 // Ingress is safe for concurrent use.

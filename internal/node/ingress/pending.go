@@ -12,6 +12,7 @@ import (
 	"marlowe.example/marrow/internal/base/fairshare"
 	"marlowe.example/marrow/internal/base/idtable"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/types"
 )
 
@@ -297,16 +298,13 @@ func (t *pendingTable) hasCapacity(member string) bool {
 	return t.weights.HasCapacity(member, t.maxWeight) && (!isShared || t.weights.GetAmount(member) < t.maxSharedWeight)
 }
 
-// listOverQuota returns the transactions of full members whose first IDs are
-// not pending, and the digests of those IDs.
-func (t *pendingTable) listOverQuota(submissions group, quota Quota) (transactions []*transaction, digests []types.IDDigest) {
+// listNew returns the transactions for which isRefused holds and whose first IDs are not pending, and the digests
+// of those IDs. isRefused runs with mutex held.
+func (t *pendingTable) listNew(submissions group, isRefused func(*mempool.Transaction) bool) (transactions []*transaction, digests []types.IDDigest) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, transaction := range submissions.listOpen() {
-		digest, member := transaction.items[0].digest, transaction.raw.Member
-		hasQuota := ledger.CountsAsOperation(&transaction.raw.RawTransaction) || quota.HasCapacity(member)
-		hasCapacity := hasQuota && t.hasCapacity(transaction.raw.MemberName)
-		if !hasCapacity && t.ids.Get(digest) == nil {
+		if digest := transaction.items[0].digest; isRefused(transaction.raw) && t.ids.Get(digest) == nil {
 			transactions, digests = append(transactions, transaction), append(digests, digest)
 		}
 	}

@@ -159,7 +159,7 @@ func (q *pendingProofs) advance(stored []*protocol.Proof) []*pendingMessage {
 	q.proofs = nil
 	for _, p := range proofs {
 		isAdopted := !p.isInvalid && q.advanceProof(p)
-		if !isAdopted && !p.isInvalid && q.ctx.Elapsed() <= p.deadline {
+		if !isAdopted && !p.isInvalid && (q.ctx.Elapsed() <= p.deadline || q.isAwaitingOwnWork(p)) {
 			q.proofs = append(q.proofs, p)
 			continue
 		}
@@ -171,6 +171,13 @@ func (q *pendingProofs) advance(stored []*protocol.Proof) []*pendingMessage {
 	resolved := q.resolved
 	q.resolved = nil
 	return resolved
+}
+
+// isAwaitingOwnWork reports whether p waits only for this process, which no timeout can speed up. No peer may
+// have a copy of a timeout certificate that this process has collected.
+func (q *pendingProofs) isAwaitingOwnWork(p *pendingProof) bool {
+	isRunning := p.isVerifying && p.verifiedProof == nil && p.verifiedTimeouts == nil
+	return isRunning || (p.timedOut != nil && q.Peers.IsOwnInstance(p.message.sender))
 }
 
 // advanceProof takes the next step of p, and reports whether it is adopted.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"marlowe.example/marrow/internal/base/backoff"
-	"marlowe.example/marrow/internal/base/fairshare"
 	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/keeper"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -39,8 +38,6 @@ type attesting struct {
 	unsentBundles []*bundle
 	// unattested are the entries that wait for retryTimer.
 	unattested []*entry
-	// unattestedBytes has, by member, the entries with lacksKeeper.
-	unattestedBytes fairshare.Counter
 	// retryCount counts the retries since no entry lacked a keeper.
 	retryCount             int
 	flushTimer, retryTimer *loop.Trigger
@@ -237,7 +234,7 @@ func (p *Pool) retryUnattested() {
 			p.queueEntry(pending)
 		}
 	}
-	if p.unattested = nil; p.unattestedBytes.GetTotal() > 0 {
+	if p.unattested = nil; p.Keeperless.getTotalBytes() > 0 {
 		p.retryCount++
 	}
 	p.sendTimer.RunSoon()
@@ -263,14 +260,9 @@ func (p *Pool) setLacksKeeper(pending *entry, lacksKeeper bool) {
 	if pending.lacksKeeper = lacksKeeper; !lacksKeeper {
 		sizeBytes = -sizeBytes
 	}
-	if p.unattestedBytes.AddAmount(pending.transaction.MemberName, sizeBytes); p.unattestedBytes.GetTotal() == 0 {
+	if p.Keeperless.addBytes(pending.transaction.MemberName, sizeBytes); p.Keeperless.getTotalBytes() == 0 {
 		p.retryCount = 0
 	}
-}
-
-// isWaitingForKeeper reports whether a further transaction of member would only take other members' capacity.
-func (p *Pool) isWaitingForKeeper(member string) bool {
-	return p.unattestedBytes.GetTotal() > p.Quota.tuning.ReserveBytes/2 && p.unattestedBytes.GetAmount(member) > 0
 }
 
 // listBundleRecords returns nil unless a bundle has attestations, which only Rules.HasKeepers allows.

@@ -53,6 +53,7 @@ func (e *entry) isUnresolved() bool { return e.unresolvedCount > 0 }
 type Pool struct {
 	Quota      *Quota
 	Admissions *AdmissionSchedule
+	Keeperless *KeeperlessMembers
 
 	ctx    *loop.Context
 	tuning *tuning.Batches
@@ -73,7 +74,7 @@ type Pool struct {
 // NewPool returns an empty pool for the chain of keepers.
 func NewPool(ctx *loop.Context, table *peers.Table, batches *batchpool.Pool, keepers *keeper.Keeper) *Pool {
 	p := &Pool{
-		Quota: newQuota(ctx, batches), Admissions: &AdmissionSchedule{ctx: ctx},
+		Quota: newQuota(ctx, batches), Keeperless: &KeeperlessMembers{maxBytes: ctx.Tuning().Admission.ReserveBytes / 2}, Admissions: &AdmissionSchedule{ctx: ctx},
 		ctx: ctx, tuning: &ctx.Tuning().Batches, peers: table, batches: batches, tip: keepers.Chain.Finality().Header,
 		forwarding: forwarding{window: congestionWindow{ctx: ctx, peers: table}},
 	}
@@ -136,7 +137,7 @@ func (p *Pool) addEntry(added *entry, limitBytes int) error {
 			return ErrFull
 		}
 	}
-	if p.isWaitingForKeeper(transaction.MemberName) &&
+	if p.Keeperless.IsRefused(transaction.MemberName) &&
 		p.keepers.Chain.Registry().NeedsKeeper(&transaction.RawTransaction) {
 		return ErrNoKeeper
 	}
@@ -204,7 +205,7 @@ func (p *Pool) countWaitingBytes(delay time.Duration) (sizeBytes int) {
 
 // countDeferredBytes returns the size of the transfers that wait for a keeper or for a change of the ledger.
 func (p *Pool) countDeferredBytes() int {
-	sizeBytes := p.unattestedBytes.GetTotal()
+	sizeBytes := p.Keeperless.getTotalBytes()
 	for _, pending := range p.refused {
 		sizeBytes += len(pending.transaction.Bytes)
 	}

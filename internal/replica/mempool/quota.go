@@ -14,6 +14,9 @@ const rateSampleCount = 3
 // sharedBlockDivisor lets a member with a sixteenth of all traffic move to any node.
 const sharedBlockDivisor = 8
 
+// A small member has under 1/smallMemberDivisor of ReserveBytes, and all of them that part of the maximum.
+const smallMemberDivisor = 8
+
 type rateSample struct {
 	// resolvedBytes of a block's blockBytes were pending at this node.
 	resolvedBytes, blockBytes int
@@ -44,6 +47,7 @@ type blockLoad struct {
 type networkLoad interface {
 	GetVerificationDelay() time.Duration
 	GetUnorderedBytes() int
+	IsCatchingUp() bool
 	GetReachedBudgetBytes() int
 }
 
@@ -160,7 +164,10 @@ func (q *Quota) isBelowLimit(member []byte, limitBytes int) bool {
 	}
 	q.saturatedUntil = q.ctx.Elapsed() + q.tuning.SaturatedDuration
 	q.wasFull, q.wasCongested = true, q.wasCongested || q.isBehind()
-	return q.isWithinLimit(member, limitBytes)
+	// Many members together can hold far more than a limit that has fallen. That must not shut out a small one.
+	hasReserve := q.memberBytes.GetTotal()-q.largestMemberBytes < q.maxBytes+q.maxBytes/smallMemberDivisor
+	return q.isWithinLimit(member, limitBytes) ||
+		(hasReserve && q.isSmallMember(member, max(limitBytes, q.tuning.ReserveBytes), q.tuning.ReserveBytes/smallMemberDivisor))
 }
 
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
@@ -204,6 +211,9 @@ func (q *Quota) getCurrentLimit() int {
 	limitBytes := q.limitBytes
 	if q.isBehind() {
 		limitBytes = min(limitBytes, q.getCongestedLimit())
+	}
+	if q.network.IsCatchingUp() {
+		limitBytes = min(limitBytes, q.floorBytes)
 	}
 	isStalled := q.getTipAge() >= q.tuning.StallDuration || !q.hasFinalized
 	return min(max(limitBytes, q.stall.getLimitBytes(isStalled))+q.deferredBytes, q.maxBytes)

@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -144,10 +145,14 @@ func TestQueuedOperationsLeaveThePaymentsTheirQuota(t *testing.T) {
 	}
 }
 
-type fakeNetworkLoad struct{ unorderedBytes, budgetBytes int }
+type fakeNetworkLoad struct {
+	unorderedBytes, budgetBytes int
+	isCatchingUp                bool
+}
 
 func (*fakeNetworkLoad) GetVerificationDelay() time.Duration { return time.Hour }
 func (l *fakeNetworkLoad) GetReachedBudgetBytes() int        { return l.budgetBytes }
+func (l *fakeNetworkLoad) IsCatchingUp() bool                { return l.isCatchingUp }
 func (l *fakeNetworkLoad) GetUnorderedBytes() int            { return l.unorderedBytes }
 
 func TestBusyNodeTakesAMovedMemberWhileTheLeaderKeepsUp(t *testing.T) {
@@ -230,5 +235,30 @@ func TestLimitFollowsAReducedBudgetBeforeTheNextBlock(t *testing.T) {
 	network.budgetBytes = budgetBytes
 	if limitBytes, expectedBytes := m.quota.getLimitBytes(), budgetBytes/2*3/2; limitBytes != expectedBytes {
 		t.Errorf("the limit is %d bytes, expected %d", limitBytes, expectedBytes)
+	}
+}
+
+func TestManyBusyMembersDoNotShutOutASmallOne(t *testing.T) {
+	const memberCount, memberBytes = 32, 100_000
+	m := newLinkModel()
+	m.quota.network = new(fakeNetworkLoad)
+	for index := range memberCount {
+		m.quota.addSize(fmt.Sprint("busy", index), memberBytes)
+	}
+	m.quota.addSize("small", 1000)
+	if hasBusy, hasSmall := m.quota.HasCapacity([]byte("busy0")), m.quota.HasCapacity([]byte("small")); hasBusy || !hasSmall {
+		t.Errorf("HasCapacity is %t for a busy member and %t for the small one, expected false and true", hasBusy, hasSmall)
+	}
+}
+
+func TestNodeThatCatchesUpAdmitsOnlyItsFloor(t *testing.T) {
+	const ownBytes = 2_000_000
+	m, network := newLinkModel(), &fakeNetworkLoad{}
+	m.quota.network = network
+	for range 5 {
+		m.runSlot(ownBytes, ownBytes)
+	}
+	if network.isCatchingUp = true; m.quota.getLimitBytes() != minLimitBytes {
+		t.Errorf("the limit is %d bytes, expected %d", m.quota.getLimitBytes(), minLimitBytes)
 	}
 }

@@ -16,6 +16,11 @@ func (u *usage) addSize(member string, sizeBytes int) {
 
 func (u *usage) updateLargestMember() { u.largestMemberBytes = u.memberBytes.FindMaxAmount() }
 
+// isSmallMember reports whether member has less than maxBytes, and less than its equal share of limitBytes.
+func (u *usage) isSmallMember(member []byte, limitBytes, maxBytes int) bool {
+	return u.memberBytes.GetAmount(string(member)) < maxBytes && u.memberBytes.IsBelowShare(string(member), limitBytes)
+}
+
 // isWithinLimit lets a member below its equal share exceed limitBytes by what the largest member holds.
 func (u *usage) isWithinLimit(member []byte, limitBytes int) bool {
 	return u.memberBytes.HasCapacity(string(member), limitBytes) && u.memberBytes.GetTotal()-u.largestMemberBytes < limitBytes

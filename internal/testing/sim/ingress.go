@@ -105,7 +105,7 @@ func (p *process) openIngress() (err error) {
 	}
 	p.ingress = ingress.New(ingress.Config{
 		Genesis: c.Genesis, Scheme: c.Scheme, Ledger: r.Ledger, History: p.index, Node: p,
-		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Now: r.Context.Now,
+		Store: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()), Quota: r.Pool.Quota, Keeperless: r.Pool.Keeperless, Now: r.Context.Now,
 	})
 	resolver.Serve(r.Resolver, resolver.Service[resolver.Encoded]{
 		Kind: wire.KindLookupRequest, Class: resolver.Live, MaxQueuedPerNode: 1,

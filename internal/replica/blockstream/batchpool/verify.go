@@ -24,7 +24,8 @@ type verification struct {
 	queue       fairqueue.Queue[types.NodeID, *PooledBatch]
 	queuedBytes int
 	// deferred batches are in no queue yet.
-	deferred []*PooledBatch
+	deferred    []*PooledBatch
+	isDeferring atomic.Bool
 
 	unconcluded      []*PooledBatch
 	unconcludedBytes int
@@ -43,7 +44,7 @@ func (p *Pool) queueVerification(batch *PooledBatch) {
 
 func (p *Pool) queueDeferredBatches() {
 	v := &p.verification
-	if len(v.deferred) == 0 || (p.IsBehind != nil && p.IsBehind()) {
+	if v.isDeferring.Store(p.IsBehind != nil && p.IsBehind()); len(v.deferred) == 0 || v.isDeferring.Load() {
 		return
 	}
 	for _, batch := range v.deferred {
@@ -53,6 +54,9 @@ func (p *Pool) queueDeferredBatches() {
 	v.deferred = slices.Delete(v.deferred, 0, len(v.deferred))
 	p.verifyNext()
 }
+
+// IsCatchingUp returns the result of IsBehind at the last batch or block. It is safe on any goroutine.
+func (p *Pool) IsCatchingUp() bool { return p.verification.isDeferring.Load() }
 
 // ConcludeVerification calls done once the batches of the open block have their verdict.
 // So have all others, unless verification is behind.
