@@ -132,9 +132,18 @@ func (s *durableState) getStoredHeight() uint64 {
 }
 
 // isSlow reports whether the disk keeps the validator from voting in time.
-func (s *durableState) isSlow() bool {
-	limit := s.ctx.Tuning().Views.SlowDiskDelay
-	return s.lastDuration > limit || (len(s.requestTimes) > 0 && s.ctx.Elapsed()-s.requestTimes[0] > limit)
+func (s *durableState) isSlow() bool { return s.getSlowDelay() > 0 }
+
+// getSlowDelay returns the duration of the last or the current request if that exceeds SlowDiskDelay, and otherwise zero.
+func (s *durableState) getSlowDelay() time.Duration {
+	delay := s.lastDuration
+	if len(s.requestTimes) > 0 {
+		delay = max(delay, s.ctx.Elapsed()-s.requestTimes[0])
+	}
+	if delay <= s.ctx.Tuning().Views.SlowDiskDelay {
+		return 0
+	}
+	return delay
 }
 
 // isHung reports whether a request has waited for hungDiskDelay.

@@ -64,6 +64,7 @@ func (e *Engine) advancePacemaker() {
 		CertificateCount:   e.countPendingCertificates(),
 		NeedsSlowSigner:    proposal != nil && e.needsSlowSigner(),
 		Lag:                e.ctx.GetLag(),
+		DiskDelay:          e.durable.getSlowDelay(),
 	})
 	e.trigger.RunBy(actions.AdvanceBy)
 	e.Peers.Probes.Probe(actions.Probes...)

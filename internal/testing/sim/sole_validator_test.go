@@ -4,7 +4,7 @@ import "testing"
 
 // Each job outlasts ProofTimeout, as in a pause. That includes the check of the own timeout certificate.
 func TestSoleValidatorResumesAfterSlowJobs(t *testing.T) {
-	s := startScript(t, Config{Stakes: EqualStakes(1), Exempt: []Property{PropertyLiveness}})
+	s := startScript(t, Config{Stakes: EqualStakes(1), Exempt: BeyondExemptions})
 	jobDuration := s.config.JobDuration
 	s.config.JobDuration = 4 * Slot
 	s.RunFor(100 * Slot)

@@ -30,13 +30,13 @@ func (p *Pool) FitsBudget(budgetBytes, blockBytes, senderBytes int) bool {
 	return blockBytes < budgetBytes || senderBytes <= p.tuning.FloorBytesPerSlot/schedule.MaxDisseminators
 }
 
-// standingQueue describes waiting batches that exceed the open block, although that has reached the floor.
+// standingQueue describes waiting batches that exceed half of the open block, although that has reached the floor.
 type standingQueue struct {
 	// since is an elapsed time, or zero without such a queue. blockBytes is the size of that block.
 	since, blockBytes atomic.Int64
 }
 
-// GetReachedBudgetBytes returns the size at which leaders stop while more than another such block waits, and otherwise 0.
+// GetReachedBudgetBytes returns the size at which leaders stop while over half of another such block waits, and otherwise 0.
 // It is safe on any goroutine.
 func (p *Pool) GetReachedBudgetBytes() int {
 	if since := p.queue.since.Load(); since == 0 || p.ctx.Elapsed()-time.Duration(since) < p.tuning.HeartbeatInterval {
@@ -46,7 +46,7 @@ func (p *Pool) GetReachedBudgetBytes() int {
 }
 
 func (p *Pool) updateStandingQueue() {
-	if p.GetUnorderedBytes() <= max(p.history.orderedBytes, p.tuning.FloorBytesPerSlot) {
+	if p.GetUnorderedBytes() <= max(p.history.orderedBytes/2, p.tuning.FloorBytesPerSlot) {
 		p.queue.since.Store(0)
 	} else if p.history.orderedBytes >= p.tuning.FloorBytesPerSlot {
 		p.queue.blockBytes.Store(int64(p.history.orderedBytes))

@@ -74,7 +74,7 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 		h.earlyTimeoutCount, h.lastEarlyView = h.earlyTimeoutCount+1, view.View
 	}
 	// A view change is one round of signatures, like each step of a view. A much longer one measures a halt instead.
-	if duration := now - timeout.startedAt; duration < p.tuning.StallDuration {
+	if duration := now - timeout.startedAt; duration < p.tuning.StallDuration && !p.hasAwaitedRestart() {
 		usage := float64(duration) / float64(p.tuning.IdleLimit)
 		h.recordMeasurement(min(usage*p.tuning.ScaleGrowth, p.tuning.MaxMeasuredScale))
 	}
@@ -88,6 +88,22 @@ func (p *Pacemaker) recordOutcome(now time.Duration) {
 	if !view.isCongested {
 		p.detector.RecordFailure(view.Leader, peers.DutyLead)
 	}
+}
+
+// listStopped omits the validators that are only silent, which a slow network can explain.
+func (p *Pacemaker) listStopped() (stopped types.Bitmap) {
+	for node := range p.view.Set.Indexes().Subtract(p.detector.ListValidators(peers.Behind)).All() {
+		if p.detector.GetSilence(node) == 0 {
+			stopped.Add(node)
+		}
+	}
+	return stopped
+}
+
+// hasAwaitedRestart reports whether a validator has returned during the view change. That then says nothing about the network.
+func (p *Pacemaker) hasAwaitedRestart() bool {
+	stopped := p.view.timeout.stopped
+	return !p.view.isCongested && stopped.Count() > 0 && stopped.Intersect(p.detector.ListValidators(peers.Behind)).Count() > 0
 }
 
 // hasLeaderStopped reports whether an outage explains the view's failure. Higher limits would

@@ -13,6 +13,10 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// A step of a view waits for one signature behind one other write. A view has three signatures, after the
+// writes of the parent's finality and of the view's proof.
+const diskWaitsPerStep, diskWaitsPerView = 2, 6
+
 // Detector is the failure detector.
 type Detector interface {
 	GetHealth(node types.NodeID) peers.Health
@@ -60,6 +64,8 @@ type Input struct {
 	CertificateCount int
 	// Lag is that of the own loop. A host that starves it probably runs leaders too.
 	Lag time.Duration
+	// DiskDelay is how long the own disk and digest store take for a signature, or zero unless they are slow.
+	DiskDelay time.Duration
 }
 
 // Actions are what the caller must do after Advance.
@@ -94,8 +100,9 @@ type viewState struct {
 	usage float64
 	// isCongested says that the detector has reported congestion during the view.
 	isCongested bool
-	// needsSlowSigner is that of the last Input.
+	// needsSlowSigner and diskDelay are those of the last Input.
 	needsSlowSigner bool
+	diskDelay       time.Duration
 	// hasProbed refers to the next leaders.
 	hasProbed  bool
 	probeRound probeRoundState
@@ -113,6 +120,8 @@ type timeoutState struct {
 	startedAt, repeatAt time.Duration
 	share               *bls.Share
 	sendCount           int
+	// stopped are the validators that have been disconnected, or unable to vote, since startedAt.
+	stopped types.Bitmap
 	// sentAt is when each recipient so far last got the timeout.
 	sentAt map[types.NodeID]time.Duration
 }
@@ -177,7 +186,7 @@ func (p *Pacemaker) HandleSignature(view types.View, share *bls.Share) {
 // Advance returns the actions that are due.
 func (p *Pacemaker) Advance(in Input) Actions {
 	p.view.isCongested = p.view.isCongested || p.detector.IsCongested()
-	p.view.needsSlowSigner = in.NeedsSlowSigner
+	p.view.needsSlowSigner, p.view.diskDelay = in.NeedsSlowSigner, min(in.DiskDelay, p.tuning.StallDuration)
 	lagScale := min(float64(in.Lag)/float64(p.tuning.LagPerScale), p.tuning.MaxLagScale)
 	p.history.recordMeasurement(max(p.history.measuredScale, lagScale))
 	if p.recordCertificateCount(in); p.view.timeout != nil {
@@ -234,7 +243,9 @@ func (p *Pacemaker) getDeadlines(now time.Duration) (silentAt, lateAt time.Durat
 	if p.view.needsSlowSigner {
 		limits.scale = p.tuning.SlowSignerScale // No other leader would be faster.
 	}
-	return idleFrom + limits.scaleLimit(p.tuning.IdleLimit), lateFrom + limits.scaleLimit(p.tuning.LateLimit)
+	// A quorum ends the view without a few slow disks. If it needs them, no leader could be faster.
+	return idleFrom + max(limits.scaleLimit(p.tuning.IdleLimit), diskWaitsPerStep*p.view.diskDelay),
+		lateFrom + max(limits.scaleLimit(p.tuning.LateLimit), diskWaitsPerView*p.view.diskDelay)
 }
 
 func (p *Pacemaker) getProbeTime() time.Duration {

@@ -9,7 +9,6 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/consensustest"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/tuning"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -457,14 +456,15 @@ func TestQuickPermitCorrectsTheMeasurementOfASlowViewChange(t *testing.T) {
 
 // The view change waits for a validator that restarts, which looks like a slow network.
 func TestShortHaltDoesNotProlongTheNextView(t *testing.T) {
-	knownissue.ExpectFailure(t, "A short halt prolongs the next failed views.", "no timeout", func(t *testing.T) {
-		s := newScript(t)
-		s.expectTimeoutAfter(slot / 4)
-		s.now += slot
-		s.enterViewOf(1)
-		s.RecordProposal(s.now, s.view.View)
-		if !s.Advance(Input{Now: s.now + 3*slot/4, IsProposalExecuted: true}).Sign {
-			t.Error("no timeout 3/4 slot after the proposal")
-		}
-	})
+	s := newScript(t)
+	s.expectTimeoutAfter(slot / 4)
+	s.health[9] = peers.Down
+	s.HandleSignature(s.view.View, new(bls.Share))
+	s.Advance(Input{Now: s.now})
+	s.now, s.health[9] = s.now+slot, peers.Healthy
+	s.enterViewOf(1)
+	s.RecordProposal(s.now, s.view.View)
+	if !s.Advance(Input{Now: s.now + 3*slot/4, IsProposalExecuted: true}).Sign {
+		t.Error("no timeout 3/4 slot after the proposal")
+	}
 }

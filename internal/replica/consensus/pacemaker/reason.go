@@ -84,7 +84,7 @@ func (p *Pacemaker) hasEarlyTimeoutBudget() bool {
 
 // isOverloaded reports whether every leader would look slow, and a view change take as long as a block.
 func (p *Pacemaker) isOverloaded() bool {
-	return p.view.isCongested || p.history.measuredScale >= p.tuning.OverloadScale
+	return p.view.isCongested || p.view.diskDelay > 0 || p.history.measuredScale >= p.tuning.OverloadScale
 }
 
 // isSlowBeforeSeal reports whether the leader is slow or suspended, while another could still seal as early.

@@ -47,7 +47,7 @@ func (p *Pacemaker) repeatTimeout(in Input) Actions {
 		return actions
 	}
 	if in.Now >= timeout.repeatAt {
-		actions.Share = timeout.share
+		actions.Share, timeout.stopped = timeout.share, timeout.stopped.Union(p.listStopped())
 		for _, node := range p.listRecipients() {
 			sentAt, isRepeat := timeout.sentAt[node]
 			if isRepeat && in.Now < sentAt+p.tuning.TimeoutSpacing*time.Duration(len(p.view.Set.Validators())) {
