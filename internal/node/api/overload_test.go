@@ -176,3 +176,29 @@ func (c *countingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	c.count.Add(1)
 	return c.RoundTripper.RoundTrip(request)
 }
+
+// keeperlessMember is the first member, once it is set.
+type keeperlessMember struct{ atomic.Bool }
+
+func (k *keeperlessMember) IsFull() bool { return k.Load() }
+
+func (k *keeperlessMember) IsRefused(member string) bool {
+	return k.Load() && member == testnet.FormatMemberName(0)
+}
+
+func TestMemberWithoutAKeeperIsRefusedByThePrefixOfNewPayments(t *testing.T) {
+	keeperless := new(keeperlessMember)
+	network, node := startNode(t, apitest.Options{Keeperless: keeperless})
+	submit := func(suffix string, transactions ...[]byte) *httptest.ResponseRecorder {
+		body := testnet.Must(json.Marshal(client.SubmitRequest{Transactions: transactions}))
+		return serveRequest(node, http.MethodPost, "/v1/transactions", string(body)+suffix)
+	}
+	pending, refused := network.SignTransfer(0, 3, "pending", 1, 0), network.SignTransfer(0, 3, "refused", 1, 0)
+	submit("", pending)
+	keeperless.Store(true)
+	// Only a node that decodes the whole body finds the syntax error.
+	assertCode(t, submit("}", refused, refused), client.CodeHistoryIncomplete)
+	apitest.AssertEqual(t, "status of a repeat", submit("", pending).Code, http.StatusOK)
+	apitest.AssertEqual(t, "status of a mixed request", submit("", refused, network.SignTransfer(1, 3, "other", 1, 0)).Code, http.StatusOK)
+	apitest.AssertEqual(t, "pending transfers", node.Ingress.CountPending(), 2)
+}

@@ -63,6 +63,8 @@ type Config struct {
 	TuningDivisor int64
 	// UnpacedCertificates, unless zero, replaces that tuning value.
 	UnpacedCertificates int
+	// hostLimits replace Limits for the first hosts of a random run.
+	hostLimits []Limits
 	// FloorBytesPerSlot, unless zero, replaces that tuning value.
 	FloorBytesPerSlot int
 	// MessageBurst, unless zero, replaces the burst of each peer's message budget.

@@ -102,9 +102,7 @@ func TestFalseSkipClaimDoesNotDelayASlowNetwork(t *testing.T) {
 
 // No block has shown yet that the network is slow.
 func TestFalseSkipClaimDoesNotDelayTheFirstSlowBlock(t *testing.T) {
-	knownissue.ExpectFailure(t, "Byzantine leaders and disseminators can delay finality and transfers.", "no block after the claim within", func(t *testing.T) {
-		startSlowNetwork(t).requireBlocksAfterASkipClaim()
-	})
+	startSlowNetwork(t).requireBlocksAfterASkipClaim()
 }
 
 const slowBlockCount = 24

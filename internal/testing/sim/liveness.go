@@ -93,7 +93,7 @@ func (h *Host) isPassiveInstance() bool {
 
 func (h *Host) isHealthy() bool {
 	return h.isResponsive() && h.isCorrect() && h.ExtraDelay == 0 && h.getStore().Delay == 0 &&
-		h.process.storeDelayEndsAt <= h.cluster.Elapsed() && h.Limits == h.cluster.config.Limits &&
+		h.process.storeDelayEndsAt <= h.cluster.Elapsed() && h.Limits == h.cluster.getUsualLimits(h.index) &&
 		h.ClockOffset.Abs() <= maxClockError
 }
 

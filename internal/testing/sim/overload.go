@@ -18,6 +18,25 @@ func drawLimits(random *rand.Rand) Limits {
 	}
 }
 
+// drawUnequalLimits gives each founder the cores and the link of some other run. It has a random source of its own.
+func (c *Config) drawUnequalLimits() {
+	const stream, floorBytes = 12, 48 << 10
+	random := rand.New(rand.NewPCG(c.Seed, stream))
+	c.Limits, c.FloorBytesPerSlot = Limits{CoreCount: 1}, floorBytes
+	for range c.Stakes {
+		c.hostLimits = append(c.hostLimits, Limits{
+			LinkBitsPerSecond: drawElement(random, 0, 0, 0, 10e6), CoreCount: drawElement(random, 1, 1, 0.1, 0.02),
+		})
+	}
+}
+
+func (c *Cluster) getUsualLimits(hostIndex int) Limits {
+	if limits := c.config.hostLimits; hostIndex < len(limits) {
+		return limits[hostIndex]
+	}
+	return c.config.Limits
+}
+
 // limitHost leaves h too little bandwidth or CPU time even for an idle chain.
 func (s *scenario) limitHost(h *Host) {
 	if s.drawBool(0.5) {
@@ -26,7 +45,7 @@ func (s *scenario) limitHost(h *Host) {
 		h.Limits.CoreCount = drawElement(s.random, 0.0003, 0.002)
 	}
 	s.recordEvent("limited_host", h, h.Limits)
-	s.scheduleRepair(func() { h.Limits = s.config.Limits })
+	s.scheduleRepair(func() { h.Limits = s.getUsualLimits(h.index) })
 }
 
 // submitBurst sends large transactions to h, or to random hosts.

@@ -53,7 +53,7 @@ func reportSeed(t *testing.T, mode Mode, c *Cluster) {
 	testName := map[Mode]string{
 		ModeWithin: "TestRandomFaults", ModeBeyond: "TestRandomForks", ModeResources: "TestRandomResourceFaults",
 		ModeSparse: "TestRandomSparseFaults", ModeSparseBeyond: "TestRandomSparseForks", ModeOpenPayments: "TestRandomOpenPayments",
-		ModeFailovers: "TestRandomFailovers",
+		ModeFailovers: "TestRandomFailovers", ModeUnequal: "TestRandomUnequalHosts",
 	}[mode]
 	for _, violation := range c.Violations {
 		t.Errorf("seed %d %v\nreplay: go test ./internal/testing/sim -run %s -first-seed %d -seed-count 1 -trace-events -v", c.config.Seed, violation, testName, c.config.Seed)
@@ -121,6 +121,8 @@ func TestRandomOpenPayments(t *testing.T) {
 	runSeeds(t, ModeOpenPayments, 32, "hold_settled", "hold_rejected_by_payee", "hold_timed_out", "queued_transfer_settled",
 		"queued_transfer_canceled", "queued_transfer_timed_out", "gridlock_settlement", "restore", "snapshot_sync")
 }
+
+func TestRandomUnequalHosts(t *testing.T) { runSeeds(t, ModeUnequal, 16, "transfer_burst") }
 
 func TestRandomFailovers(t *testing.T) {
 	runSeeds(t, ModeFailovers, 48, "former_primaries", "lost_site", "restore_beside_former_store", "disk_confirmed",

@@ -27,6 +27,8 @@ const (
 	ModeSparseBeyond Mode = "sparse_beyond"
 	// ModeOpenPayments is ModeWithin with holds, queued payments and their resolutions besides transfers.
 	ModeOpenPayments Mode = "open_payments"
+	// ModeUnequal is ModeWithin with cores and links that differ between the hosts, and a floor that a burst exceeds.
+	ModeUnequal Mode = "unequal"
 	// ModeResources has no fault but Byzantine validators that consume the resources of the others.
 	ModeResources Mode = "resources"
 	// ModeFailovers has takeovers, restores, changes of digest store and true confirmations, and no Byzantine key.
@@ -73,7 +75,8 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 		mode = denseMode
 	}
 	hasOpenPayments := mode == ModeOpenPayments
-	if hasOpenPayments {
+	isUnequal := mode == ModeUnequal
+	if hasOpenPayments || isUnequal {
 		mode = ModeWithin
 	}
 	s := &scenario{hasOpenPayments: hasOpenPayments, mode: mode, backups: map[*Host][]Backup{}, faultsEndAt: time.Duration(14+random.IntN(20)) * Slot}
@@ -114,7 +117,9 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 			config.Byzantine, paired = paired, nil
 		}
 	}
-	config.drawFencing(mode)
+	if config.drawFencing(mode); isUnequal {
+		config.drawUnequalLimits()
+	}
 	c = NewCluster(config)
 	defer c.reportPanic()
 	s.Cluster = c
@@ -168,6 +173,7 @@ func (s *scenario) configureHosts() {
 		s.config.HasEmptyRegistry, s.config.DisablesMassRestart, slices.Collect(s.config.PersistentKeys.All()))
 	s.writeTrace("limits %+v, tuning divisor %d", s.config.Limits, s.config.TuningDivisor)
 	for _, h := range s.Hosts {
+		h.Limits = s.getUsualLimits(h.index)
 		if h.ClockOffset = s.drawDuration(maxClockError) - maxClockError/2; h.isCorrect() {
 			continue
 		}

@@ -38,6 +38,7 @@ type Options struct {
 	BeforeAdd func() error
 	// HasCapacity, unless nil, makes the mempool full and decides which members it admits.
 	HasCapacity func(member string) bool
+	Keeperless  ingress.KeeperlessMembers
 	// GetIngressTime, unless nil, replaces the clock that ingress reads.
 	GetIngressTime func() time.Time
 	// CallPeer answers the node's peer lookups.
@@ -94,7 +95,7 @@ func (n *Network) AddNode(options Options) *Node {
 	if options.GetIngressTime != nil {
 		getTime = options.GetIngressTime
 	}
-	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: proofs, Node: node, Quota: node, Now: getTime})
+	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: proofs, Node: node, Quota: node, Keeperless: options.Keeperless, Now: getTime})
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{
