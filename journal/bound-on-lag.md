@@ -48,3 +48,5 @@ Among 640 validators one is nearly always restarting, so the strict bound would 
 ## Tests
 
 `TestOutageAfterAPeakDoesNotStopFinality` has slow cores and narrow links. `TestFalseClaimsOfLagLeaveTheFloor` and `TestLagOfTheToleratedStakeOrAnOutageCostsNoRate` cover the other side.
+
+`TestRandomUnequalHosts` runs the random faults with unequal cores and links, and a low floor. It is a mode of its own, so other seeds keep their draws. Its first 300 seeds passed.
