@@ -441,14 +441,15 @@ func TestPeerLookupRepliesBeforeTheTimeoutOfItsPeer(t *testing.T) {
 }
 
 func TestOneTimeoutDoesNotDiscardTheEarlierReplies(t *testing.T) {
-	const idCount, firstReplyIDCount = 300, 256
+	const idCount = 600 // They fill three replies.
 	old := apitest.NewTransfers("old", idCount)
-	var lastCountByValidator sync.Map
+	var hasReplied sync.Map
 	f := newIncompleteFixture(t, old, func(validator types.NodeID, reply []byte) []byte {
 		// A reply starts with its number of IDs.
 		if len(reply) < 4 || binary.BigEndian.Uint32(reply) == 1 {
 			return reply // This answers a background probe.
-		} else if lastCount, _ := lastCountByValidator.Swap(validator, binary.BigEndian.Uint32(reply)); lastCount == uint32(firstReplyIDCount) {
+		} else if _, followsReply := hasReplied.LoadOrStore(validator, true); followsReply {
+			hasReplied.Delete(validator)
 			return nil
 		}
 		return reply
