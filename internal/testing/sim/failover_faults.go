@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/types"
 )
 
 // maxTakeoverWait bounds each wait of a fault for a takeover or a confirmation.
@@ -101,6 +103,7 @@ func (s *failoverScenario) loseSite(*Host) {
 
 // leaveStore gives the stopped h another store, none, or another machine. It returns how to undo that.
 func (s *failoverScenario) leaveStore(h *Host) (undo func()) {
+	h.recordStoreFault() // A copy of the other host's disk may have swapped that host's digest in a shared store.
 	if former := h.PersistentStore; former != nil || s.drawBool(0.3) {
 		h.ChangeStore(drawElement(s.random, nil, newDigestStore(true)))
 		return func() { h.ChangeStore(former) }
@@ -149,13 +152,17 @@ func (s *failoverScenario) confirmHalfPairs(*Host) {
 	}
 }
 
-// confirmAndRestore makes the network need a confirmation of h, which has left its store. After further blocks, h
-// is restored beside that store, and beside the validators that have missed them.
-func (s *failoverScenario) confirmAndRestore(h *Host) {
-	if !h.HasRole(peers.RoleActive) || h.isPaired() {
+// confirmAndRestore makes the network need a confirmation of the largest single host, which has left its store. After
+// further blocks, it is restored beside that store, and beside the validators that have missed them.
+func (s *failoverScenario) confirmAndRestore(*Host) {
+	unpaired := slices.DeleteFunc(s.listActive(), (*Host).isPaired)
+	if len(unpaired) == 0 {
 		return
 	}
-	absentKeys := s.drawNodes(0.35)
+	h := slices.MaxFunc(unpaired, func(left, right *Host) int { return cmp.Compare(s.bounds[left.Node].high, s.bounds[right.Node].high) })
+	absentKeys := drawFaulty(s.random, len(s.bounds), len(s.bounds), func(keys types.Bitmap) bool {
+		return !keys.Has(h.Node) && s.bounds.isBelowThird(keys)
+	})
 	absent := s.listHosts(func(other *Host) bool { return other != h && absentKeys.Has(other.Node) })
 	heal := s.Isolate(absent...)
 	h.Kill()
