@@ -16,7 +16,7 @@ func TestWaitNamesTheFewestValidatorsThatEndIt(t *testing.T) {
 	set := testnet.New(testnet.Config{Stakes: stakes}).Genesis.ValidatorSet()
 	report := fencing.Report{Wait: &fencing.Wait{
 		Candidates: []types.NodeID{0, 1, 2, 3}, HalfPairs: []types.NodeID{3}, Absent: []types.NodeID{4, 5},
-		MissingRegisteredStake: 55 * percent, CanMassRestart: true, MissingMassRestartStake: 20 * percent,
+		MissingRegisteredStake: 55 * percent, CanMassRestart: true, NeedsFirstConfirmation: true, MissingMassRestartStake: 20 * percent,
 	}}
 	expected := &apitypes.FencingWait{
 		Majority:               apitypes.Remedy{MissingStakeRatio: 0.55, Indexes: []types.NodeID{0, 1}, AlternativeCount: 2},
