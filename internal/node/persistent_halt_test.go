@@ -16,7 +16,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// Nodes 2 and 3 are the second hosts of nodes 0 and 1. A false confirmation lets them finalize a branch of their own.
+// Nodes 2 and 3 are the second hosts of nodes 0 and 1. False confirmations let them finalize a branch of their own.
 func TestRestoredMachineWithAPersistentStoreStaysHalted(t *testing.T) {
 	t.Parallel()
 	spec := devnet.Spec{
@@ -47,6 +47,7 @@ func TestRestoredMachineWithAPersistentStoreStaysHalted(t *testing.T) {
 	stopNodes()
 	stopNodes = startNodes(2, 3)
 	network.ConfirmDisk(t, 2)
+	network.ConfirmDisk(t, 3)
 	network.WaitForState(t, 3, client.StateActive)
 	stopFirstNode := startNodes(0)
 	nodetest.WaitUntil(t, func(ctx context.Context) error {
