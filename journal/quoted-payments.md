@@ -20,3 +20,16 @@ A pacs.002 settled another hold, a pacs.028 confirmed an unpaid message, and a c
 **Left.** A payee that quotes only references, without an amount, cannot be protected from a payer that gives two holds the same ones. Detecting that would take a search for each acceptance.
 
 **Tests.** `TestMessageActsOnlyIfEverythingThatItQuotesAgrees`, `TestReusedReferenceConfirmsOnlyItsOwnMessage`, `TestPayeeAnswersWithTheReferencesOfItsInbox`.
+
+## CPU time of all gateway fixes
+
+Three alternating runs of `gatewaybench` at 1,000 messages per second, on a crowded machine, in µs. The differences are within the spread.
+
+| Work | 6412435f | With the fixes |
+| --- | --- | --- |
+| A pacs.008 | 364, 506, 368 | 430, 459, 422 |
+| An event of the inbox | 167, 184, 140 | 158, 164, 161 |
+| An instant pacs.008 | 435, 466, 433 | 435, 429, 459 |
+| A hold's event and its acceptance | 354, 372, 359 | 369, 359, 412 |
+
+A payment's median was 1.2 to 1.3 s with 2 s slots in both.

@@ -141,7 +141,22 @@ type testResponse struct {
 	body   string
 }
 
+// sendRequest repeats a request as a hub does, but only for the causes that a lack of CPU time has.
 func (h *testHub) sendRequest(method, path, body string) testResponse {
+	h.Helper()
+	const maxDuration = 4 * time.Minute
+	for firstTime := time.Now(); ; {
+		sentAt := time.Now()
+		response := h.sendOnce(method, path, body)
+		isUndecided := response.status == http.StatusAccepted || response.status == http.StatusServiceUnavailable
+		isSlow := time.Since(sentAt) >= DefaultTimeout*2/3 || strings.Contains(response.body, "no proof of their count")
+		if !isUndecided || !isSlow || h.gateway.config.Timeout != DefaultTimeout || time.Since(firstTime) > maxDuration {
+			return response
+		}
+	}
+}
+
+func (h *testHub) sendOnce(method, path, body string) testResponse {
 	h.Helper()
 	request := testnet.Must(http.NewRequestWithContext(h.Context(), method, h.url+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+testToken)

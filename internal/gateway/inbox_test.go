@@ -186,22 +186,28 @@ func TestInboxRefusesTheCursorOfAnotherMember(t *testing.T) {
 }
 
 func TestBacklogIsCountedOnce(t *testing.T) {
-	const eventCount, pageSize = 2*defaultInboxPage + 100, 100
+	const pageSize = 100
+	const eventCount = pageSize + defaultInboxPage + 10
 	n := startNetwork(t)
 	n.sendItems(0, newTransfers("payment", 0, 1, eventCount)...)
-	var readCount atomic.Int64
+	var scannedPageCount atomic.Int64
 	hub := n.startGateway(1, n.useProxy(func(response *http.Response) {
-		if response.Request.URL.Path == "/v1/events" {
-			editJSON(response, func(list *client.EntryList) { readCount.Add(int64(len(list.Entries))) })
+		if url := response.Request.URL; url.Path == "/v1/events" && url.Query().Get("limit") == fmt.Sprint(defaultInboxPage) {
+			scannedPageCount.Add(1)
 		}
 	}))
-	events, _ := hub.readEvents("", fmt.Sprint("&limit=", pageSize), eventCount)
+	parameters := fmt.Sprint("&limit=", pageSize)
+	first := decodeResponse[InboxPage](hub.getPath("/v1/inbox?cursor=" + parameters))
+	if count := scannedPageCount.Swap(0); count < 2 {
+		t.Errorf("the first page has scanned %d pages, expected both later ones", count)
+	}
+	events, _ := hub.readEvents(first.NextCursor, parameters, eventCount-pageSize)
 	ids := map[string]bool{}
-	for _, event := range events {
+	for _, event := range slices.Concat(first.Events, events) {
 		ids[event.ID] = true
 	}
-	if len(ids) != eventCount || readCount.Load() > 3*eventCount {
-		t.Errorf("%d distinct events took the reads of %d, expected %d and at most three reads of each", len(ids), readCount.Load(), eventCount)
+	if len(ids) != eventCount || scannedPageCount.Load() > 0 {
+		t.Errorf("%d distinct events took %d further pages of a scan, expected %d and none", len(ids), scannedPageCount.Load(), eventCount)
 	}
 }
 

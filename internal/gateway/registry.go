@@ -30,6 +30,8 @@ type registry struct {
 	// blockTime is that of the proof's block. currentAt is the same by the local clock, which may be behind.
 	// The registry includes every block that was final then. Both are zero for the proof of the gateway's start.
 	blockTime, currentAt time.Time
+	// readDuration is how long the proof took to arrive. A slow read delays payments, but does not make the gateway unready.
+	readDuration time.Duration
 	// replaced is closed once the gateway has a later registry.
 	replaced chan struct{}
 }
@@ -70,6 +72,9 @@ func (g *Gateway) storeRegistry(members []ledger.Member, blockTime, readAt time.
 	next := &registry{members: make(map[string]*ledger.Member, len(members)), replaced: make(chan struct{})}
 	if next.blockTime, next.currentAt = blockTime, blockTime; readAt.Before(blockTime) {
 		next.currentAt = readAt
+	}
+	if !readAt.IsZero() {
+		next.readDuration = time.Since(readAt)
 	}
 	next.encrypters.Readers = make(run.Readers, len(members))
 	for index := range members {
@@ -169,7 +174,7 @@ func (g *Gateway) checkReadiness() error {
 	switch current := g.registry.Load(); {
 	case g.isDraining.Load():
 		return errShuttingDown
-	case time.Since(current.currentAt) > max(maxReadyAgeSlots*g.config.Genesis.SlotDuration(), minReadyAge):
+	case time.Since(current.currentAt)-current.readDuration > max(maxReadyAgeSlots*g.config.Genesis.SlotDuration(), minReadyAge):
 		return client.NewProblem(client.CodeNotReady, "no node has proven a recent block: check the nodes, and this machine's clock")
 	case !canSign(current.members[g.member], g.config.Key.PublicKey()):
 		return client.NewProblem(client.CodeNotReady, "key %v no longer signs for member %q", g.config.Key.PublicKey(), g.member)
