@@ -132,6 +132,7 @@ func startForkedDevnet(t *testing.T) {
 	startNodes(t, network, func(status *client.Status) bool { return status.Fencing.Wait != nil }, 2, 3)
 	secondInstances := nodetest.LoadNetwork(t, network)
 	secondInstances.ConfirmDisk(t, 2)
+	secondInstances.ConfirmDisk(t, 3)
 	nodetest.WaitUntil(t, func(ctx context.Context) error {
 		_, err := secondInstances.Clients[3].GetBlock(ctx, 3)
 		return err
