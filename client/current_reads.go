@@ -147,13 +147,14 @@ func (c *Client) IsBlockCurrent(ctx context.Context, blockTime, requestTime time
 	}
 	sample, err := c.sampleClock(ctx)
 	// The next block is proposed a slot after blockTime. Half of that allows for the difference between clocks.
-	return err == nil && blockTime.Add(c.config.Genesis.SlotDuration()/2).After(sample.status.Time.Add(requestTime.Sub(sample.receivedAt)))
+	return err == nil && blockTime.Add(c.config.Genesis.SlotDuration()/2).After(sample.status.Time.Add(requestTime.Sub(sample.requestedAt)))
 }
 
 // clockSample relates a node's clock to the local one.
 type clockSample struct {
-	status     *Status
-	receivedAt time.Time
+	status *Status
+	// The node has read its clock between these times. The earlier one can only make a block seem older.
+	requestedAt, receivedAt time.Time
 }
 
 // sampleClock makes one request for concurrent and recent calls.
@@ -170,9 +171,10 @@ func (c *Client) sampleClock(ctx context.Context) (*clockSample, error) {
 		if hasSample() {
 			return nil
 		}
+		requestedAt := time.Now()
 		status, err := c.GetStatus(ctx)
 		if err == nil {
-			shared.clock.Store(&clockSample{status, time.Now()})
+			shared.clock.Store(&clockSample{status, requestedAt, time.Now()})
 		}
 		return err
 	})

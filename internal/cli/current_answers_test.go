@@ -46,8 +46,8 @@ func TestNegativeAnswerOfACommandNeedsACurrentBlock(t *testing.T) {
 		{"cancel released PAYER", app.ExitFailure, "the payment is settled"},
 		{"balance member-1/4", app.ExitSuccess, "has 0.00"},
 		{"balance member-1/5", app.ExitFailure, "unknown_account"},
-		{"balance member-1/1 --height 2", app.ExitSuccess, "at height 2"},
-		{"block 2", app.ExitSuccess, "verified"},
+		{"balance member-1/1 --height 3", app.ExitSuccess, "at height 3"},
+		{"block 3", app.ExitSuccess, "verified"},
 		{"statement member-1/4", app.ExitSuccess, "(complete)"},
 		{"holds member-1/4", app.ExitSuccess, "height"},
 	}

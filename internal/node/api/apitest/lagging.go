@@ -20,6 +20,9 @@ import (
 // lagBlocks is too few for a node to report that it is behind.
 const lagBlocks = 2
 
+// commonItemsAge keeps a client from taking the common items for current. A node's clock stands still while a slow test runs.
+const commonItemsAge = 30 * time.Minute
+
 // LaggingNetwork is a Network with two nodes, of which one gets no blocks after StartLag.
 type LaggingNetwork struct {
 	*Network
@@ -36,11 +39,11 @@ var Topologies = map[string]func(*LaggingNetwork) []string{
 	"load balancer":      func(n *LaggingNetwork) []string { return []string{n.startLoadBalancer()} },
 }
 
-// NewLaggingNetwork returns a network whose first block has the local time.
+// NewLaggingNetwork returns a network whose block time is the local time after FinalizeCommonItems.
 func NewLaggingNetwork(tb testing.TB) *LaggingNetwork {
 	n, start := new(LaggingNetwork), time.Now().Truncate(time.Millisecond)
 	config := testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
-		genesis.Time = start.Add(-genesis.SlotDuration())
+		genesis.Time = start.Add(-commonItemsAge - 2*genesis.SlotDuration())
 	}}
 	n.Network, n.replica = NewNetwork(tb, config), NewNetwork(tb, config)
 	n.Current, n.lagging = n.AddNode(Options{}), n.replica.AddNode(Options{EditConfig: func(config *api.Config) {
@@ -54,9 +57,11 @@ func NewLaggingNetwork(tb testing.TB) *LaggingNetwork {
 	return n
 }
 
-// FinalizeCommonItems is FinalizeItems for both nodes.
+// FinalizeCommonItems gives both nodes block 1 with items, and the empty block 2. It is called once.
 func (n *LaggingNetwork) FinalizeCommonItems(items ...types.Transfer) {
 	n.replica.FinalizeBlock(n.FinalizeItems(items...).Block.Batches...)
+	n.FinalizeBlockAfter(commonItemsAge, nil)
+	n.replica.FinalizeBlockAfter(commonItemsAge, nil)
 }
 
 // StartLag calls finalize, which finalizes one block that the lagging node lacks. Further blocks follow when
@@ -87,7 +92,7 @@ func (n *LaggingNetwork) startLoadBalancer() (baseURL string) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		minHeight, _ := strconv.ParseUint(r.Header.Get(client.MinHeightHeader), 10, 64) // Without the header, it is 0.
 		isStatus := r.URL.Path == "/v1/status"
-		if (isStatus && statusCount.Add(1)%2 == 0) || r.URL.Path == "/v1/transactions" || (!isStatus && minHeight > n.replica.slot.Load()) {
+		if (isStatus && statusCount.Add(1)%2 == 0) || r.URL.Path == "/v1/transactions" || (!isStatus && minHeight > n.replica.chain.Ledger.Registry().Height) {
 			current.ServeHTTP(w, r)
 		} else {
 			lagging.ServeHTTP(w, r)
@@ -121,12 +126,13 @@ func (n *LaggingNetwork) StartLagOfPayments(beforeLag func()) {
 		beforeLag()
 	}
 	n.StartLag(func() {
+		slot := n.slot.Load()
 		funding := types.Transfer{ID: "funding", From: sweep.To, To: released.From, Amount: 1}
 		refund := types.Transfer{ID: "refund", From: sweep.To, To: sweep.From, Amount: returned.Amount}
 		n.FinalizeBlock(
-			n.SignTransfers(0, 1, NewTransfer("new", 100), n.NewOpenPayment(types.ItemHold, "new-hold", 100, slotCount)),
-			n.SignTransfers(1, 1, funding, refund, types.NewReturn(returned, 2), types.NewAccept("member-1", "member-0", "accepted", 1)),
-			n.SignOperation(1, 1, &types.Operation{ID: "accounts", Kind: types.OperationOpenAccounts, AccountCount: 1}),
+			n.SignTransfers(0, slot, NewTransfer("new", 100), n.NewOpenPayment(types.ItemHold, "new-hold", 100, slotCount)),
+			n.SignTransfers(1, slot, funding, refund, types.NewReturn(returned, 2), types.NewAccept("member-1", "member-0", "accepted", 1)),
+			n.SignOperation(1, slot, &types.Operation{ID: "accounts", Kind: types.OperationOpenAccounts, AccountCount: 1}),
 		)
 	})
 }
