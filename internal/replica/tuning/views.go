@@ -28,7 +28,7 @@ type Views struct {
 	// MaxScale caps the scale. MaxMeasuredScale caps what one slow view change causes, and
 	// MaxScaleWithFinality what a finalized view does, which a wrong clock makes seem late.
 	MaxScale, MaxMeasuredScale, MaxScaleWithFinality float64
-	// SlowSignerScale applies while every permit needs a slow validator, once MaxScale has not sufficed. It covers four swaps of a digest store at 2 s slots.
+	// SlowSignerScale applies while every permit needs a slow validator. It covers four swaps of a digest store at 2 s slots.
 	SlowSignerScale float64
 	// The scale is at least the loop's lag over LagPerScale, up to MaxLagScale.
 	LagPerScale time.Duration

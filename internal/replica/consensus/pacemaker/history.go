@@ -20,8 +20,6 @@ type history struct {
 	lastEarlyView     types.View
 	// silentSite is that of a leader since the last finalized block, if no validator there has answered.
 	silentSite peers.Landmark
-	// hasMissedSlowSigner says that a view since the last finalized block has failed while it needed a slow signer.
-	hasMissedSlowSigner bool
 	// pausedUntil is the earliest time of a timeout, for a block with certificateCount certificates.
 	certificateCount int
 	pausedUntil      time.Duration
@@ -56,7 +54,7 @@ func (p *Pacemaker) recordCertificateCount(in Input) {
 // recordOutcome runs on leaving a view. That takes a quorum, so a halt changes nothing.
 func (p *Pacemaker) recordOutcome(now time.Duration) {
 	h, view, timeout := &p.history, &p.view, p.view.timeout
-	if h.hasMissedSlowSigner = !view.hasFinality && (h.hasMissedSlowSigner || view.needsSlowSigner); view.hasFinality {
+	if view.hasFinality {
 		p.detector.RecordSuccess(view.Leader, peers.DutyLead)
 		maxScale := max(h.scale, p.tuning.MaxScaleWithFinality)
 		if view.isCongested {

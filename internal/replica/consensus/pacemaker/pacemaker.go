@@ -241,10 +241,7 @@ func (p *Pacemaker) getDeadlines(now time.Duration) (silentAt, lateAt time.Durat
 	}
 	limits := p.history
 	if p.view.needsSlowSigner {
-		// No other leader would be faster. The first such view may fail for another reason, and so gets less.
-		if limits.scale = p.tuning.MaxScale; p.history.hasMissedSlowSigner {
-			limits.scale = p.tuning.SlowSignerScale
-		}
+		limits.scale = p.tuning.SlowSignerScale // No other leader would be faster.
 	}
 	// A quorum ends the view without a few slow disks. If it needs them, no leader could be faster.
 	return idleFrom + max(limits.scaleLimit(p.tuning.IdleLimit), diskWaitsPerStep*p.view.diskDelay),

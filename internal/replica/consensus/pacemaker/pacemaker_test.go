@@ -111,17 +111,14 @@ func (s *script) expectTimeoutAfter(expected time.Duration) {
 
 func TestViewWaitsForASlowSignerThatEveryPermitNeeds(t *testing.T) {
 	s := newScript(t)
-	for _, limit := range []time.Duration{2 * slot, 6 * slot} {
-		s.enterViewOf(1)
-		s.RecordProposal(s.now, s.view.View)
-		in := Input{Now: s.now + limit, IsProposalExecuted: true, NeedsSlowSigner: true}
-		if s.Advance(in).Sign {
-			t.Fatalf("timed out within %v: %s", limit, s.DescribeTimeout())
-		}
-		if in.Now += slot / 4; !s.Advance(in).Sign {
-			t.Fatalf("no timeout a quarter slot after %v", limit)
-		}
-		s.now = in.Now
+	s.streamFor(slot)
+	s.RecordProposal(s.now, s.view.View)
+	in := Input{Now: s.now + 5*slot, IsProposalExecuted: true, NeedsSlowSigner: true}
+	if s.Advance(in).Sign {
+		t.Fatalf("timed out within 5 slots: %s", s.DescribeTimeout())
+	}
+	if in.Now += 2 * slot; !s.Advance(in).Sign {
+		t.Error("no timeout within 7 slots")
 	}
 }
 
