@@ -23,7 +23,7 @@ type Probes struct{ component }
 func (p *Probes) Probe(nodes ...types.NodeID) {
 	for _, node := range nodes {
 		target := p.table.FindPreferredRecord(node)
-		if target != nil && !p.HasRecentOpenProbe(target) {
+		if target != nil && !p.HasRecentOpenProbe(target) && !p.isPaced(target) {
 			p.SendProbe(target)
 		}
 		p.table.Routes.AccompanyProbe(node, target)
@@ -50,6 +50,16 @@ func (p *Probes) listUnmeasured(nodes []types.NodeID) []types.NodeID {
 func (p *Probes) HasRecentOpenProbe(target *Record) bool {
 	open := target.openProbes
 	return target.IsProbed && p.ctx.Elapsed()-open[len(open)-1].SentAt < p.tuning.ProbeRepeatInterval
+}
+
+// isPaced reports whether further probes of target would only prolong a queue. While the network is congested and
+// target takes longer than ProbeRepeatInterval to answer, it gets one probe per two such delays.
+func (p *Probes) isPaced(target *Record) bool {
+	lastProbeAt, delay := target.ConfirmedAt, target.answerDelay
+	if target.IsProbed {
+		lastProbeAt, delay = target.openProbes[len(target.openProbes)-1].SentAt, max(delay, (p.ctx.Elapsed()-target.ProbedAt)/4)
+	}
+	return delay > p.tuning.MinProbeTimeout && p.ctx.Elapsed()-lastProbeAt < min(2*delay, 2*p.ctx.Slot) && p.table.Timing.IsCongested()
 }
 
 // SendProbe probes target on its connection.

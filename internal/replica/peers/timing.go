@@ -18,6 +18,8 @@ type connectionTiming struct {
 	roundTrip, measuredAt time.Duration
 	// answerDelay and answeredAt are like roundTrip and measuredAt, but include late answers.
 	answerDelay, answeredAt time.Duration
+	// lateSince is when the first of the consecutive late answers arrived.
+	lateSince time.Duration
 	// minRoundTrip estimates the propagation delay, without queueing. It is zero while unknown.
 	minRoundTrip time.Duration
 	clockOffset  time.Duration
@@ -59,12 +61,17 @@ func (m *Timing) SetTransportRoundTrip(peer wire.Peer, roundTrip time.Duration) 
 }
 
 func (m *Timing) recordRoundTrip(sender *Record, roundTrip time.Duration, remoteClock time.Time) {
+	followsLateAnswer := sender.wasLate && sender.ConfirmedAt >= sender.lateSince
 	sender.answerDelay, sender.answeredAt = roundTrip, m.ctx.Elapsed()
 	if !sender.isListed {
 		sender.isListed, m.answered = true, append(m.answered, sender)
 	}
-	// A later answer measures a pause or a partition, not the network.
-	if sender.wasLate = roundTrip > 2*m.table.Probes.GetTimeout(); sender.wasLate {
+	// A later answer measures a pause or a partition, unless its probe has followed another such answer.
+	isLate := roundTrip > 2*m.table.Probes.GetTimeout()
+	if isLate && !sender.wasLate {
+		sender.lateSince = m.ctx.Elapsed()
+	}
+	if sender.wasLate = isLate; isLate && !followsLateAnswer {
 		return
 	}
 	if sender.minRoundTrip == 0 {
@@ -78,7 +85,9 @@ func (m *Timing) recordRoundTrip(sender *Record, roundTrip time.Duration, remote
 		sender.minRoundTrip = min(sender.roundTrip, m.tuning.MaxPropagation)
 	}
 	sender.roundTrip, sender.measuredAt, sender.minRoundTrip = roundTrip, m.ctx.Elapsed(), min(sender.minRoundTrip, roundTrip)
-	sender.clockOffset = remoteClock.Sub(m.ctx.Now().Add(-roundTrip / 2))
+	if !isLate {
+		sender.clockOffset = remoteClock.Sub(m.ctx.Now().Add(-roundTrip / 2))
+	}
 }
 
 func (m *Timing) hasRecentSample(target *Record) bool {
