@@ -123,15 +123,32 @@ func (s *Script) requireBlocksAfterASkipClaim() {
 	}
 }
 
-// All validators run their queries at once, on cores that barely sustain an idle chain.
+// rebootOnSlowCores returns validators that have kept their incarnations, on cores that barely sustain an idle chain.
+func rebootOnSlowCores(t *testing.T) *Script {
+	config := Config{Stakes: EqualStakes(15), Exempt: BeyondExemptions}
+	for node := range types.NodeID(len(config.Stakes)) {
+		config.PersistentKeys.Add(node)
+	}
+	s := startScript(t, config)
+	for _, h := range s.Hosts {
+		h.Limits.CoreCount = 0.0007
+	}
+	rebootHosts(s.Hosts)
+	return s
+}
+
+// Every answer to a probe is late. Unless that counts as congestion, probes and timeouts take all CPU time for good.
+func TestRebootedNetworkRecoversOnSlowCores(t *testing.T) {
+	s := rebootOnSlowCores(t)
+	s.requireFinalityWithin(6 * finalityDeadline)
+	for range 8 {
+		s.requireFinalityWithin(finalityDeadline)
+	}
+}
+
 func TestRebootedNetworkFinalizesInTimeOnSlowCores(t *testing.T) {
 	knownissue.ExpectFailure(t, overloadIssue, "no finality within", func(t *testing.T) {
-		s := startScript(t, Config{Stakes: EqualStakes(15)})
-		for _, h := range s.Hosts {
-			h.Limits.CoreCount = 0.0007
-		}
-		rebootHosts(s.Hosts)
-		s.requireFinalityWithin(finalityDeadline)
+		rebootOnSlowCores(t).requireFinalityWithin(finalityDeadline)
 	})
 }
 
