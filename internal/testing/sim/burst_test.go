@@ -11,8 +11,7 @@ func TestBacklogOfATenfoldBurstDelaysNoLaterTransfer(t *testing.T) {
 	const from, until = burstDuration + 5*Slot, burstDuration + 9*Slot
 	t.Parallel()
 	result := RunPeakLoad(PeakConfig{
-		// The version is in the genesis hash, and so selects the signatures and the hashes of the load.
-		Version: 5, ValidatorCount: 12, TransfersPerSecond: rate, BurstTransfersPerSecond: 9 * rate, UsesLargeTransactions: true,
+		ValidatorCount: 12, TransfersPerSecond: rate, BurstTransfersPerSecond: 9 * rate, UsesLargeTransactions: true,
 		Hardware: Hardware{SiteRoundTrip: 80 * time.Millisecond, LossRatio: 0.005, Directory: t.TempDir()},
 		Limits:   Limits{LinkBitsPerSecond: 12e6}, Fault: "none", RetryTimeout: time.Hour,
 		FaultDuration: burstDuration, RecoveryDuration: until - burstDuration,
