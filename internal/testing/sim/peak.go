@@ -81,9 +81,6 @@ func (c *Cluster) listSite(site int) []*Host {
 // PeakConfig describes a run on three sites with stakes 100x apart, in which the clients
 // of two sites send an open-loop load.
 type PeakConfig struct {
-	// Version, unless zero, is the protocol version of the whole run.
-	Version types.ProtocolVersion
-
 	Seed                               uint64
 	ValidatorCount, TransfersPerSecond int
 	// BurstTransfersPerSecond are sent in addition during the fault.
@@ -187,7 +184,6 @@ func newPeakRun(config PeakConfig) *peakRun {
 	clusterConfig := Config{
 		Seed: config.Seed, Stakes: stakes, Hardware: &config.Hardware, Limits: config.Limits, Trace: config.Trace,
 		Latency: time.Millisecond, JobDuration: 500 * time.Microsecond, SnapshotIntervalBlocks: 32,
-		GenesisVersion: uint32(config.Version), MaxVersion: config.Version,
 	}
 	for index, site := range sites {
 		if site == faultySite && config.Fault == byzantineFault {
