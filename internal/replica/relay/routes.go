@@ -70,7 +70,9 @@ func (r *Router) findRelaysForKind(node types.NodeID, kind wire.Kind) *relaySet 
 	}
 	found, carriesBulk := r.findRelays(node)
 	// The sender of a request cannot wait until a silent connection closes. Congestion silences working ones too.
-	if carriesBulk || !isBulk(kind) || (kind.IsRelayedRequest() && r.table.Probes.IsSilent(node) && !r.table.Timing.IsCongested()) {
+	leavesConnection := kind.IsRelayedRequest() && r.table.Probes.IsSilent(node) && !r.table.Timing.IsCongested()
+	// A response gets here only if its request came through a relay, which may be the only sign of the silence.
+	if carriesBulk || !isBulk(kind) || leavesConnection || (kind - 1).IsRelayedRequest() {
 		return found
 	}
 	return nil
