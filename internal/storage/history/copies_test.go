@@ -101,6 +101,10 @@ func TestGroupIsNotDeletedWhileAnAttestationOfItIsPending(t *testing.T) {
 	c.runUntilIdle()
 	c.requireAttested(0, testGroupSize, lastGroupEnd)
 	n.requirePrunedHeight(0)
+	// The tasks of a restarted node run before it is told what may be pending.
+	n.reopenIndex()
+	n.runUntilIdle()
+	n.requirePrunedHeight(0)
 	n.pendingHeights = nil
 	n.SetPendingHeights(nil)
 	c.runUntilIdle()

@@ -16,6 +16,8 @@ type withdrawal struct {
 	lastHeight uint64
 	// pending has the heights of the attestations that a block may yet include.
 	pending interval.Set
+	// isPendingKnown is false until SetPendingHeights, which follows the start of the pruning task.
+	isPendingKnown bool
 	// tieHeight is the ledger's height at which too few other stores first had the withdrawn group,
 	// or 0. It belongs to the pruning task.
 	tieHeight uint64
@@ -33,12 +35,12 @@ func (w *withdrawal) selectAttested(heights interval.Set) interval.Range {
 	return attested
 }
 
-// setLastHeight reports whether a pending attestation has any of the withdrawn heights.
+// setLastHeight reports whether a pending attestation may have any of the withdrawn heights.
 func (w *withdrawal) setLastHeight(height uint64) (isPending bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.lastHeight = height
-	return len(w.pending) > 0 && w.pending[0].First <= height
+	return !w.isPendingKnown || (len(w.pending) > 0 && w.pending[0].First <= height)
 }
 
 // SetPendingHeights tells the index the heights of all the node's attestations that a block may yet include.
@@ -47,7 +49,7 @@ func (x *Index) SetPendingHeights(heights interval.Set) {
 	w := &x.remote.withdrawal
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.pending = heights
+	w.pending, w.isPendingKnown = heights, true
 }
 
 // withdrawGroup leaves the oldest group out of the attestation if enough other stores have it. It reports
