@@ -238,10 +238,13 @@ func TestArchiveNodeAttestsOnlyWhatItCanRead(t *testing.T) {
 	c.requireAttested(2, 1, 0)
 
 	// The bucket is emptied. The node has the blocks above pruned on its disk, and no source of the others.
+	store := c.getStore(0)
 	clear(bucket.objects)
 	c.nodes[0].confirmStore()
 	c.runUntilIdle()
-	c.requireAttested(0, pruned+1, lastGroupEnd)
+	if c.requireAttested(0, pruned+1, lastGroupEnd); c.getStore(0) != store {
+		t.Errorf("the emptied bucket has the store ID %v, expected %v", c.getStore(0), store)
+	}
 }
 
 func TestSharedBucketCountsOnceAndACopiedDiskTwice(t *testing.T) {
