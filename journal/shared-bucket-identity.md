@@ -20,6 +20,9 @@ so its loss or a changed bit also gave the bucket a second ID, while a stopped n
 nodes of 6412435f overwrite it during an upgrade.
 
 **Remains.** A node that has never seen the bucket draws a new ID if both objects are lost while every node that knew them is stopped.
+A second tester showed that on real processes, with an erased node and with a changed path: four nodes of one bucket and one disk counted as three stores until the stopped nodes returned.
+The documented way to copy a bucket leaves the same objects, so the node cannot tell the two apart. It could wait until every other attestation is renewed or has expired,
+but that delays the replacement of lost archive nodes by a day. That was not built. `TestSharedBucketWhoseIDNoRunningNodeKnowsCountsOnce` is an expected failure.
 
 **Cost.** Two small reads per block instead of one per 128, beside about 20. A copied bucket needs two objects deleted. `read-back` has format version 2.
 
