@@ -29,7 +29,7 @@ type genesisExport struct {
 	*app.App
 	options                           successor.Options
 	hasHeight, hasLostBranch          bool
-	keepsConflicts                    bool
+	keepsConflicts, hasLostVotes      bool
 	blockHash                         types.Hash
 	removed, kept                     []uint
 	home, reportPath, outputDirectory string
@@ -55,6 +55,7 @@ func NewExportGenesisCommand(a *app.App) (command *cobra.Command) {
 		"home `DIRECTORY` with the most blocks of a branch, for its transfers, revocations and offenses (repeatable)")
 	flags.StringArrayVar(&e.receiptPaths, "receipt", nil, "receipt `FILE` that proves a block final which the homes have above their tips (repeatable)")
 	flags.BoolVar(&e.hasLostBranch, "lost-branch", false, "export although no member's node has one branch of the fork")
+	flags.BoolVar(&e.hasLostVotes, "lost-votes", false, "export although a home's logs of votes are damaged")
 	flags.BoolVar(&e.keepsConflicts, "keep-conflicts", false, "export a chosen branch although another has revoked the key of one of its transfers")
 	flags.Func("owner-key", "`MEMBER=KEY`, if the branches have replaced an owner key by different keys (repeatable)",
 		e.addOwnerKey)
@@ -88,9 +89,6 @@ func (e *genesisExport) run(ctx context.Context) error {
 			return fmt.Errorf("%s is not the home of a stopped node: %w", directory, err)
 		}
 		defer source.Close()
-		for _, err := range source.CheckVoteLogs() {
-			e.PrintNote("Warning: %s: %v; pass a further home of its branch with --other-home", directory, err)
-		}
 		e.ConnectAuditor(ctx, &source.Auditor)
 		source.OnProgress = func(height, lastHeight uint64) {
 			progress.Do(func() { e.PrintNote("%s: read %d of %d blocks", directory, height, lastHeight) })
@@ -98,6 +96,16 @@ func (e *genesisExport) run(ctx context.Context) error {
 		if e.sources = append(e.sources, source); source.Genesis.Hash() != e.sources[0].Genesis.Hash() {
 			return app.NewUsageError("--home and --other-home belong to different networks")
 		}
+	}
+	return successor.ExplainFailure(ctx, e.sources, e.exportSources(ctx, homes))
+}
+
+func (e *genesisExport) exportSources(ctx context.Context, homes []string) error {
+	if err := successor.CheckVoteLogs(e.sources); err != nil && e.hasLostVotes {
+		e.PrintNote("Warning: %v", err)
+	} else if err != nil {
+		return fmt.Errorf("%w\nan offender could keep its deposit: use another home of that branch, "+
+			"or pass --lost-votes to export with the votes that remain", err)
 	}
 	successor.ShareHeaders(e.sources)
 	for _, path := range e.receiptPaths {

@@ -130,16 +130,21 @@ func (a *Auditor) explainFailure(ctx context.Context, directory string, cause er
 	if !errors.Is(cause, blockstore.ErrNotFound) || errors.Is(cause, blockstore.ErrHeaderPruned) {
 		return cause
 	}
+	return errors.Join(cause, a.CheckReadable(ctx, directory))
+}
+
+// CheckReadable returns an error that names everything that the store in directory cannot supply, except pruned blocks.
+func (a *Auditor) CheckReadable(ctx context.Context, directory string) error {
 	store, err := blockstore.OpenReadOnly(a.FS, directory, a.Genesis)
 	if err != nil {
-		return errors.Join(cause, err)
+		return err
 	}
 	defer store.Close()
 	findings, err := InspectStore(ctx, store)
 	if err != nil {
-		return errors.Join(cause, err)
+		return err
 	}
-	return errors.Join(cause, joinDescriptions(slices.Concat(findings.Damage, findings.Gaps)))
+	return joinDescriptions(slices.Concat(findings.Damage, findings.Gaps))
 }
 
 func joinDescriptions(descriptions []string) error {

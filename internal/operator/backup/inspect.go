@@ -15,9 +15,9 @@ import (
 	"marlowe.example/marrow/internal/operator/audit"
 	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/slashing/enforcer"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/history"
-	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -106,12 +106,11 @@ func (m *Manifest) inspectData(ctx context.Context, copied *home.Home) error {
 		m.Gaps = append(m.Gaps, err.Error())
 	}
 	// No node repairs these files, and a power loss can leave such damage, so it does not fail the backup.
-	for _, err := range voteindex.CheckFiles(vfs.Default, filepath.Join(copied.DataDirectory(), replica.SlasherDirectory)) {
+	for _, err := range enforcer.CheckVoteLogs(vfs.Default, filepath.Join(copied.DataDirectory(), replica.SlasherDirectory)) {
 		m.Gaps = append(m.Gaps, err.Error())
 	}
-	hasIndex := slices.ContainsFunc(m.Files, func(file File) bool { return filepath.Dir(file.Path) == historyDirectory })
-	if !hasIndex && store.PrunedHeight() > 0 {
-		m.Gaps = append(m.Gaps, "the node has yet to fetch the IDs of its pruned blocks, since "+historyDirectory+" is empty")
+	if store.PrunedHeight() > 0 && !history.HasManifest(vfs.Default, copied.ResolvePath(historyDirectory)) {
+		m.Gaps = append(m.Gaps, "the node has yet to fetch the IDs of its pruned blocks, since "+historyDirectory+" has no manifest")
 	}
 	m.addDamage(history.CheckFiles(ctx, vfs.Default, copied.ResolvePath(historyDirectory), copied.Genesis)...)
 	return ctx.Err()

@@ -121,6 +121,15 @@ func TestBackupsOfAPruningNodeUnderLoad(t *testing.T) {
 		t.Fatalf("the pruned height is %d, expected intact backups, and the slow one's blocks pruned", prunedHeight)
 	}
 	t.Run("damage is reported", func(t *testing.T) { checkDamageReports(t, f.backupDirectory) })
+	t.Run("lost manifests are reported", func(t *testing.T) {
+		for _, path := range testnet.Must(filepath.Glob(filepath.Join(f.home.ResolvePath(historyDirectory), "manifest*"))) {
+			testnet.Must(0, os.Remove(path))
+		}
+		manifest := testnet.Must(Create(t.Context(), CreateOptions{HomeDirectory: f.home.Directory, OutputDirectory: t.TempDir()}))
+		if gaps := strings.Join(manifest.Gaps, "\n"); !strings.Contains(gaps, "has no manifest") {
+			t.Errorf("the gaps are %q, expected the IDs of the pruned blocks", gaps)
+		}
+	})
 }
 
 // checkDamageReports takes backups of damaged copies of the home in directory.

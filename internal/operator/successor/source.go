@@ -23,7 +23,6 @@ import (
 	"marlowe.example/marrow/internal/storage/archive"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	"marlowe.example/marrow/internal/storage/prover"
-	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
 )
@@ -101,11 +100,6 @@ func (s *Source) checkTip() error {
 		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks unless it is halted", s.home.Directory, err)
 	}
 	return nil
-}
-
-// CheckVoteLogs returns the damage in the files from which the export reads unrecorded offenses.
-func (s *Source) CheckVoteLogs() []error {
-	return voteindex.CheckFiles(s.FS, filepath.Join(s.home.DataDirectory(), replica.SlasherDirectory))
 }
 
 // verifyTipFinality checks the certificates of the last block against its replayed header, on which set has voted.

@@ -20,8 +20,10 @@ func CheckFiles(ctx context.Context, fs vfs.FS, directory string, genesis *types
 	listed, err := readManifest(fs, directory, genesis.Hash(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		return []error{err}
+	} else if listed == nil && HasManifest(fs, directory) {
+		return []error{errors.New("the history index has no intact manifest")}
 	} else if listed == nil {
-		return checkAbsentManifest(fs, directory)
+		return nil
 	}
 	for _, r := range slices.Concat(listed.runs[:familyArchived]...) {
 		file, err := table.OpenFile(r.getFileOptions(fs, directory, true))
@@ -37,12 +39,10 @@ func CheckFiles(ctx context.Context, fs vfs.FS, directory string, genesis *types
 	return damage
 }
 
-// checkAbsentManifest accepts an index that has not written a manifest yet.
-func checkAbsentManifest(fs vfs.FS, directory string) []error {
-	for _, name := range manifestNames {
-		if _, err := fs.Stat(fs.PathJoin(directory, name)); !errors.Is(err, os.ErrNotExist) {
-			return []error{errors.New("the history index has no intact manifest")}
-		}
-	}
-	return nil
+// HasManifest reports whether directory has a copy of the manifest, which may be damaged. A new index has none.
+func HasManifest(fs vfs.FS, directory string) bool {
+	return slices.ContainsFunc(manifestNames[:], func(name string) bool {
+		_, err := fs.Stat(fs.PathJoin(directory, name))
+		return !errors.Is(err, os.ErrNotExist)
+	})
 }

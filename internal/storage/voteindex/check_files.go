@@ -3,7 +3,9 @@ package voteindex
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,12 +13,16 @@ import (
 )
 
 // CheckFiles returns an error for each log of votes or evidence in directory that has damage before its last
-// intact record. A running node may be appending after that one. It writes nothing.
-func CheckFiles(fs vfs.FS, directory string) (damage []error) {
-	for index, name := range []string{votesName, pendingName} {
-		format := getFormat(name, []uint32{votesVersion, pendingVersion}[index])
-		if err := checkLog(fs, fs.PathJoin(directory, name+fileExtension), format); err != nil {
-			damage = append(damage, fmt.Errorf("%s may lack votes that no block records: %w", name+fileExtension, err))
+// intact record. A running node may be appending after that one. It writes nothing. otherFormats has further logs by file name.
+func CheckFiles(fs vfs.FS, directory string, otherFormats map[string]recordlog.Format) (damage []error) {
+	formats := map[string]recordlog.Format{
+		votesName + fileExtension:   getFormat(votesName, votesVersion),
+		pendingName + fileExtension: getFormat(pendingName, pendingVersion),
+	}
+	maps.Copy(formats, otherFormats)
+	for _, name := range slices.Sorted(maps.Keys(formats)) {
+		if err := checkLog(fs, fs.PathJoin(directory, name), formats[name]); err != nil {
+			damage = append(damage, fmt.Errorf("%s may lack votes that no block records: %w", name, err))
 		}
 	}
 	return damage

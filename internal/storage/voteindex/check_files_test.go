@@ -19,11 +19,11 @@ func TestDamageInsideTheVoteLogIsReported(t *testing.T) {
 		locations = append(locations, testnet.Must(log.Append([]byte("votes"))))
 	}
 	content := testnet.Must(fs.UnsafeGetFileDataBuffer(path))
-	if content[locations[2].End()-1]++; len(CheckFiles(fs, "")) > 0 {
-		t.Errorf("the damage is %v, expected none for an incomplete last record", CheckFiles(fs, ""))
+	if content[locations[2].End()-1]++; len(CheckFiles(fs, "", nil)) > 0 {
+		t.Errorf("the damage is %v, expected none for an incomplete last record", CheckFiles(fs, "", nil))
 	}
 	content[locations[0].End()-1]++
-	if damage := CheckFiles(fs, ""); len(damage) != 1 || !strings.Contains(damage[0].Error(), path) {
+	if damage := CheckFiles(fs, "", nil); len(damage) != 1 || !strings.Contains(damage[0].Error(), path) {
 		t.Errorf("the damage is %v, expected that of %s", damage, path)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/types"
 )
 
@@ -67,6 +68,11 @@ func ReadCheckedVotes(fs vfs.FS, directory string) (votes []types.Aggregate, _ e
 		return nil
 	})
 	return votes, errors.Join(err, file.Close())
+}
+
+// CheckVoteLogs returns the damage in all logs of votes and evidence in directory. It modifies no file.
+func CheckVoteLogs(fs vfs.FS, directory string) []error {
+	return voteindex.CheckFiles(fs, directory, map[string]recordlog.Format{checkLogName: checkLogFormat})
 }
 
 // appendCheck makes check durable with the next Sync of the file.
