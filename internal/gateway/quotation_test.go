@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -172,4 +173,15 @@ func TestPayeeAnswersWithTheReferencesOfItsInbox(t *testing.T) {
 	details := fmt.Sprintf(`{"MsgId": "m", "PmtId/EndToEndId": "e2e-7", "PmtId/TxId": "tx-7", "PmtId/UETR": %q}`, formatUETR(7))
 	payer.postPayment(`{"id": "e2e-7", "to": "member1", "amount": "1", "details": ` + details + "}").requireStatus(types.StatusSettled)
 	payer.postPayment(formatStatusRequest(quoteMessage("m")+formatReferences("Orgnl", 7))).requireCodes(http.StatusOK, "ACSC")
+}
+
+func TestAcceptanceByASharedReferenceAloneSettlesNothing(t *testing.T) {
+	knownissue.ExpectFailure(t, "An acceptance that quotes only a reference can settle another hold", `codes are "ACSC"`, func(t *testing.T) {
+		n := startNetwork(t)
+		payer := n.startGateway(0)
+		payer.postPayment(`{"id": "a", "to": "member1", "amount": "1", "hold": "1h"}`).requireStatus(types.StatusReserved)
+		payer.postPayment(`{"id": "b", "to": "member1", "amount": "5000", "hold": "1h", "details": {"PmtId/EndToEndId": "a"}}`).requireStatus(types.StatusReserved)
+		acceptance := formatAnswer("<OrgnlEndToEndId>a</OrgnlEndToEndId>"+formatClearingMember("MRW", "member0"), "<TxSts>ACCP</TxSts>")
+		n.startGateway(1).postPayment(acceptance).requireCodes(http.StatusOK, "PDNG NARR")
+	})
 }
