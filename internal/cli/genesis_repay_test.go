@@ -157,7 +157,7 @@ func TestRepaySkipsAPaymentWhoseSecondaryIDIsUsed(t *testing.T) {
 
 func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
 	const tag = "#11111111#22222222/33333333"
-	for _, memos := range [][2]string{{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}} {
+	for _, memos := range [][2]string{{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}, {"#11111111/33333333", "#44444444/55555555"}} {
 		t.Run(fmt.Sprint(memos), func(t *testing.T) {
 			discarded, repeated := apitest.NewTransfer("invoice", 5), apitest.NewTransfer("invoice-again", 5)
 			discarded.Memo, repeated.Memo = memos[0], memos[1]
@@ -183,9 +183,9 @@ func TestRepaySkipsATransferThatIsHeldUnderANewIDUntilItIsConfirmed(t *testing.T
 	f.requirePaidAmount(5)
 }
 
-func TestRepayComparesNeitherTwoRepaymentsNorTwoMessages(t *testing.T) {
+func TestRepayComparesNeitherTwoRepaymentsNorTwoPaymentsWithBankReferences(t *testing.T) {
 	discarded, other := apitest.NewTransfer("discarded", 7), apitest.NewTransfer("other", 7)
-	discarded.Memo, other.Memo = "#11111111/22222222", "#33333333/44444444"
+	discarded.Memo, other.Memo = "#11111111#55555555/22222222", "#33333333#66666666/44444444"
 	repaid := apitest.NewTransfer("first", 5)
 	f, runRepay := prepareRepayments(t, repaid, apitest.NewTransfer("second", 5), discarded)
 	testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{repaid, other}, nil))

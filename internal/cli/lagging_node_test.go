@@ -20,7 +20,7 @@ import (
 // newLaggingFixture returns a fixture with the genesis of f, which has none of its blocks.
 func (f *reportingFixture) newLaggingFixture() *reportingFixture {
 	network := apitest.NewNetwork(f, testnet.Config{UseRealBLS: true, Stakes: []uint64{1000_00, 1000_00}, Edit: func(genesis *types.Genesis) {
-		genesis.Time = f.network.Genesis.Time
+		*genesis = *f.network.Genesis
 	}})
 	return &reportingFixture{f.T, network, network.AddNode(apitest.Options{})}
 }

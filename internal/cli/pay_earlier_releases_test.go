@@ -219,6 +219,21 @@ func TestIntegerIsRefusedOnlyAfterAPaidFormWithItsPayeeAndAmount(t *testing.T) {
 	f.requirePaidAmount(3*900_00 + 5_00)
 }
 
+func TestReformattedAmountIDOfAnEarlierReleaseIsNotPaidAgain(t *testing.T) {
+	savedIDs := map[string]string{"FT-001": "1 Ft", "CHF0100": "CHF 100", "R2027001": "R 2027001", "R 7": "R7"}
+	var transfers []types.Transfer
+	for paidID := range savedIDs {
+		transfers = append(transfers, apitest.NewTransfer(paidID, 900_00))
+	}
+	f, flags := newVersion4Fixture(t, time.Now(), transfers...)
+	f.activateVersion5()
+	for paidID, savedID := range savedIDs {
+		f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRow(savedID, ""))+flags, `"`+paidID+`"`)
+	}
+	f.runCommand(app.ExitSuccess, "pay "+f.writeFile(formatRow("FT-002", ""))+flags)
+	f.requirePaidAmount(5 * 900_00)
+}
+
 func TestLookupThatPrecedesTheUpgradePaysNothing(t *testing.T) {
 	f, flags := newVersion4Fixture(t, time.Now(), apitest.NewTransfer("000123", 900_00))
 	f.activateVersion5()

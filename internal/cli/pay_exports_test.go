@@ -123,6 +123,37 @@ func TestEqualPaymentsOfOneMessageArePaidOnce(t *testing.T) {
 	}
 }
 
+func TestRemittanceTextCanEqualTheInstructionID(t *testing.T) {
+	for name, send := range fileSenders {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			payment := testPayment{instructionID: "INV-1", trailer: formatText("INV-1")}
+			testnet.Must(0, send(f, f.writeFile(formatPain001("first", payment))+flags))
+			payment.instructionID = "2"
+			f.requireRefusal(formatPain001("second", payment), flags)
+			f.requirePaidAmount(900_00)
+		})
+	}
+}
+
+func TestCumulativeExportPaysAnotherAccountOfOneName(t *testing.T) {
+	for _, transactionID := range []string{"", "1"} {
+		paid := testPayment{transactionID: transactionID, uetrNumber: 1, trailer: formatText("Salary")}
+		added := paid
+		added.uetrNumber, added.account = 2, "<Id><IBAN>DE029</IBAN></Id>"
+		for order, payments := range map[string][]testPayment{"last": {paid, added}, "first": {added, paid}} {
+			t.Run(fmt.Sprintf("TxId %q, added payment %s", transactionID, order), func(t *testing.T) {
+				f, flags := newPayingFixture(t)
+				f.requireStatuses(formatNamedExport("first", paid), flags, "ACSC")
+				for range 2 {
+					f.requireStatuses(formatNamedExport("second", payments...), flags, "ACSC ACSC")
+				}
+				f.requirePaidAmount(2 * 900_00)
+			})
+		}
+	}
+}
+
 func TestPaymentsOfVersion5AreNotPaidAgainInVersion6(t *testing.T) {
 	f := newFixtureWithGenesis(t, func(genesis *types.Genesis) {
 		makeGenesisUnique(genesis)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -104,6 +105,23 @@ func TestResentMessageGetsTheFirstOutcome(t *testing.T) {
 	f.requireStatuses(formatMessage("a", "2026-02-01T00:00:00"), flags, "ACSC")
 	f.requireStatuses(formatMessage("a", "2026-01-01T00:00:00"), flags, "ACSC")
 	f.requirePaidAmount(900_00)
+}
+
+func TestNextRecurrenceWithEqualReferencesIsNotConfirmed(t *testing.T) {
+	withTransactionID, withEndToEndID := testPayment{endToEndID: "RENT", transactionID: "1"}, testPayment{endToEndID: "RENT"}
+	for name, message := range map[string][]byte{
+		"TxId without a date": regexp.MustCompile("<IntrBkSttlmDt>.*</IntrBkSttlmDt>").ReplaceAll(withTransactionID.formatPacs008(), nil),
+		"constant date":       bytes.Replace(withEndToEndID.formatPain001(), []byte(withEndToEndID.formatDate()), []byte("1999-01-01"), 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, flags := newPayingFixture(t)
+			paidAt := f.network.Now()
+			f.requireStatuses(addCreationTime(message, paidAt), flags, "ACSC")
+			f.requireStatuses(addCreationTime(message, paidAt.Add(time.Hour)), flags, "ACSC")
+			f.requireStatuses(addCreationTime(message, paidAt.AddDate(0, 1, 0)), flags, "PDNG/NARR")
+			f.requirePaidAmount(900_00)
+		})
+	}
 }
 
 // The sender would issue a rejected payment again.

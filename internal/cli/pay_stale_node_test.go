@@ -2,8 +2,10 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,4 +71,22 @@ func TestLaggingNodeHidesNoConflictOfAFile(t *testing.T) {
 	f.serveOutdatedState()
 	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRows("row-1,7", "row-2,5"))+f.formatKeyFlag(0), "this run sent nothing")
 	f.requirePaidAmount(5_00)
+}
+
+func TestLaggingNodeHidesNoRowOfAPacs008(t *testing.T) {
+	for name, send := range fileSenders {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureStartingAt(t, testDate.Add(-time.Hour))
+			f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("INV-42", 900_00)))
+			f.network.FinalizeBlockAfter(2*time.Hour, nil)
+			f.network.StartFinalizing()
+			flags := f.formatOwnerFlags()
+			f.serveOutdatedState()
+			err := send(f, f.writeFile(testPayment{endToEndID: "INV-42", uetrNumber: 1}.formatPacs008())+flags)
+			if !strings.Contains(fmt.Sprint(err), `"INV-42"`) {
+				t.Errorf("error is %v, expected a refusal that names the row", err)
+			}
+			f.requirePaidAmount(900_00)
+		})
+	}
 }

@@ -36,7 +36,8 @@ func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
 			f, flags := newPayingFixture(t, apitest.NewTransfer("1001", 900_00))
 			path := f.signFile(f.writeFile([]byte("id,to,amount\n"+firstRow+
 				"\n1002,member-1,900.00\n1003,member-1,1.00\n")), flags)
-			f.requireOutput(app.ExitUnknownOutcome, "submit "+path, "sign the others again with the same IDs")
+			expectedRemedies := map[string]string{"repeat": "sign the others again with the same IDs", "conflict": "correct the IDs"}
+			f.requireOutput(app.ExitUnknownOutcome, "submit "+path, expectedRemedies[name])
 			f.runCommand(app.ExitSuccess, "submit --timeout 10s "+f.signFile(f.writeFile(formatRow("1002", "")), flags))
 			f.network.FinalizeBlockAfter(10*time.Minute, nil)
 			f.requireOutput(app.ExitFailure, "submit "+path, "expired")

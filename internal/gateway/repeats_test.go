@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/table"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -73,6 +74,29 @@ func TestMessageWithAConflictSendsNothingNew(t *testing.T) {
 	hub.requireBalance("member0/1", "99999999.00", "0.00")
 	uninformedHub.postPayment(formatCreditTransfer("third", paid, added)).requireCodes(http.StatusOK, "ACSC ACSC")
 	hub.requireBalance("member0/1", "99999994.00", "0.00")
+}
+
+func TestRepeatWithNewReferencesIsNotPaidAgain(t *testing.T) {
+	formatExport := func(messageID, references string) string {
+		return formatCreditTransfer(messageID, testPayment{references: references, amount: "1", to: "member1/0"})
+	}
+	const endToEndID = "<EndToEndId>invoice</EndToEndId>"
+	second := formatExport("second", endToEndID+"<UETR>"+formatUETR(2)+"</UETR>")
+	for name, requests := range map[string][2]string{
+		"pacs.008 after a transfer": {`{"id": "invoice", "from": "member0/1", "to": "member1/0", "amount": "1"}`, second},
+		"new UETR":                  {formatExport("first", endToEndID+"<UETR>"+formatUETR(1)+"</UETR>"), second},
+		"new InstrId":               {formatExport("first", "<InstrId>1</InstrId>"), formatExport("second", "<InstrId>2</InstrId>")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "A gateway pays a repeat that has new references.", "99999998.00", func(t *testing.T) {
+				hub := startNetwork(t).startGateway(0)
+				for _, request := range requests {
+					hub.postPayment(request)
+				}
+				hub.requireBalance("member0/1", "99999999.00", "0.00")
+			})
+		})
+	}
 }
 
 func TestTemporaryCauseUsesNoIDAndDelaysNoOtherPayment(t *testing.T) {

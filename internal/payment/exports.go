@@ -25,11 +25,14 @@ func (f *File) AddRelatedIDs(id string, related ...identity.RelatedID) {
 // no exports of each other, so only the first uses such a digest, and a later one has it as a related ID.
 func (c *messageConverter) addExportIDs(payment *iso20022.Payment, transfer *types.Transfer) {
 	for _, digest := range identity.ListExportDigests(payment, transfer.Amount, c.ComparesContent) {
-		if c.isExportDigestUsed[digest] {
+		switch {
+		case slices.Contains(transfer.SecondaryIDs[:], digest): // Its remittance text is its InstrId.
+		case c.isExportDigestUsed[digest]:
 			c.file.AddRelatedIDs(transfer.ID, identity.RelatedID{ID: digest})
-		} else {
-			transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], "")], c.isExportDigestUsed[digest] = digest, true
+		default:
+			transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], "")] = digest
 		}
+		c.isExportDigestUsed[digest] = true
 	}
 	if c.ComparesContent {
 		c.file.AddRelatedIDs(transfer.ID, identity.ListRelatedIDs(payment, transfer.Amount, transfer.ID)...)

@@ -43,8 +43,8 @@ type File struct {
 	IsUnpayable bool
 	// Refusals has, by index, the cause for each payment of Message that must not be sent.
 	Refusals map[int]error
-	// UndatedCreationTimes has, by index, the CreDtTm of each payment without a requested date, a UETR and a TxId.
-	// Nothing else tells a resend of it from its next recurrence.
+	// UndatedCreationTimes has, by index, the CreDtTm of each payment without a recent requested date and a UETR.
+	// Nothing else tells a resend of it from its next recurrence, which can reuse its TxId.
 	UndatedCreationTimes map[int]time.Time
 	// Details has the plaintext of the details of each transfer of Message.
 	Details    [][]byte

@@ -60,7 +60,10 @@ func readMessage[Input any](read func(Input, func(*iso20022.Payment)) (*iso20022
 
 // recordIfUndated takes the payment that follows f.Transfers.
 func (f *File) recordIfUndated(payment *iso20022.Payment) {
-	if references := payment.RemovePlaceholders(); len(payment.Dates) > 0 || references.UETR != "" || references.TransactionID != "" {
+	// A date that is this much older than its message can be a constant, such as 1999-01-01 for "at once".
+	const maxDateAge = 27 * 24 * time.Hour
+	isDated := len(payment.Dates) > 0 && payment.CreationTime.Sub(payment.NotBefore) <= maxDateAge
+	if isDated || payment.RemovePlaceholders().UETR != "" {
 		return
 	} else if f.UndatedCreationTimes == nil {
 		f.UndatedCreationTimes = map[int]time.Time{}

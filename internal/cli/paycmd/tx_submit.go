@@ -19,8 +19,7 @@ import (
 )
 
 // errPartialRepeat replaces a node's refusal of such a transaction, which would have no proof.
-var errPartialRepeat = errors.New("the transaction is not sent, because only some of its IDs have outcomes: " +
-	"sign the others again with the same IDs")
+var errPartialRepeat = errors.New("the transaction is not sent, because only some of its IDs have outcomes")
 
 func NewSubmitCommand(a *app.App) *cobra.Command {
 	var receiptPath string
@@ -108,8 +107,12 @@ func checkDocument(
 	r := a.NewRun(c, transaction.Member, payment.NewSignedFile(transaction.Transfers, document.LegacyPayments))
 	r.KeepsReceipts, r.RelatedIDs = true, document.RelatedIDs
 	r.IsSignedMessage, r.UndatedCreationTimes = document.IsMessage, document.UndatedCreationTimes
+	checkPayments := r.CheckPayments
+	if len(r.RelatedIDs) > 0 { // The ledger does not enforce those, so their lookups must be recent.
+		checkPayments = r.CheckFile
+	}
 	if err := submit.ConfirmRefusal(ctx, a, c, func() error {
-		if err := r.CheckPayments(ctx); err != nil || len(r.RemainingIndexes) < len(r.Transfers) {
+		if err := checkPayments(ctx); err != nil || len(r.RemainingIndexes) < len(r.Transfers) {
 			return err
 		}
 		return submit.CheckSignedTransfers(ctx, c, document)
@@ -127,7 +130,11 @@ func checkDocument(
 		}
 	}
 	if len(r.RemainingIndexes) > 0 {
-		return listOutcomes(&r), fmt.Errorf("%w\n%s", errPartialRepeat, r.ListCauses())
+		remedy := "sign the others again with the same IDs"
+		if slices.ContainsFunc(r.Results, func(result run.Result) bool { return result.Reason == run.ReasonConflict }) {
+			remedy = "correct the IDs of the file, because the others may be paid under other IDs"
+		}
+		return listOutcomes(&r), fmt.Errorf("%w: %s\n%s", errPartialRepeat, remedy, r.ListCauses())
 	}
 	return listOutcomes(&r), nil
 }

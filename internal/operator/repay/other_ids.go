@@ -18,17 +18,16 @@ const ReasonPaidUnderOtherID = "paid_under_other_id"
 type paymentKey struct {
 	to     types.Account
 	amount string
-	// isFromMessage is set if secondary IDs identify the payment.
-	isFromMessage bool
+	// hasBankReference is set for a payment of a message with a UETR or a TxId, as a hub sends many of one amount.
+	hasBankReference bool
 }
 
 func newPaymentKey(to types.Account, amount, memo string) paymentKey {
-	tag, _ := identity.ParseMemo(memo)
-	return paymentKey{to, amount, tag != ""}
+	return paymentKey{to, amount, identity.HasBankReference(memo)}
 }
 
 // refusePaidUnderOtherIDs adds to refusals each unconfirmed remaining transfer whose payee and amount the member
-// has paid on the successor, other than by a repayment or a return. It does not compare two payments of messages.
+// has paid on the successor, other than by a repayment or a return. It does not compare two payments with bank references.
 func (r *Repayment) refusePaidUnderOtherIDs(ctx context.Context) error {
 	transfers := slices.DeleteFunc(r.ListRemaining(), func(transfer types.Transfer) bool { return r.config.ConfirmedIDs[transfer.ID] })
 	if len(transfers) == 0 {
@@ -37,7 +36,7 @@ func (r *Repayment) refusePaidUnderOtherIDs(ctx context.Context) error {
 	otherIDs := map[paymentKey]string{}
 	listKeys := func(transfer *types.Transfer) []paymentKey {
 		key := newPaymentKey(transfer.To, types.FormatAmount(transfer.Amount, r.config.Genesis.Decimals), transfer.Memo)
-		return []paymentKey{{key.to, key.amount, false}, {key.to, key.amount, !key.isFromMessage}}
+		return []paymentKey{{key.to, key.amount, false}, {key.to, key.amount, !key.hasBankReference}}
 	}
 	for index := range transfers {
 		for _, key := range listKeys(&transfers[index]) {

@@ -155,3 +155,9 @@ func ParseMemo(memo string) (tag, messageHash string) {
 	}
 	return "", ""
 }
+
+// HasBankReference reports whether memo is that of an Identity whose payment has a UETR or a TxId.
+func HasBankReference(memo string) bool {
+	tag, _ := ParseMemo(memo)
+	return strings.Count(tag, "#") == 2
+}

@@ -72,7 +72,7 @@ func (p *Payment) ConfirmNewSince(activationTime time.Time) *Payment {
 
 // NewRow returns the Payment of a table's row with the stable id, or nil if no other ID can have become that.
 func NewRow(id string) *Payment {
-	if !identity.IsInteger(identity.FormatCanonicalID(id)) {
+	if identity.FormatCanonicalID(id) == "" {
 		return nil
 	}
 	return new(Payment)
@@ -93,7 +93,7 @@ func (p *Payment) ComputeResendStart() time.Time {
 // ListIDs returns the IDs under which a release may have paid transfer before activationTime.
 func (p *Payment) ListIDs(transfer *types.Transfer, activationTime time.Time) []string {
 	if p.IsRow() {
-		return listIntegerForms(transfer.ID)
+		return append(listIntegerForms(transfer.ID), listAmountForms(transfer.ID)...)
 	}
 	if p.ComputeResendStart().After(activationTime) {
 		return nil

@@ -16,7 +16,7 @@ func (r *Run) isBlockRecent(ctx context.Context, blockTime, requestTime time.Tim
 }
 
 // CheckFile is CheckPayments and WithholdAfterConflict. A lagging node can hide a conflict, beside which the ledger
-// would settle the other transfers, so the lookups are repeated at a current block unless all are recent.
+// would settle the other transfers, or the use of a related ID. So the lookups are repeated at a current block unless all are recent.
 func (r *Run) CheckFile(ctx context.Context) error {
 	var mutex sync.Mutex
 	var oldestBlockTime time.Time
@@ -29,7 +29,9 @@ func (r *Run) CheckFile(ctx context.Context) error {
 	}
 	startedAt := time.Now()
 	err := r.CheckPayments(ctx)
-	if r.onAbsence = nil; err == nil && len(r.RemainingIndexes) > 1 && !r.isBlockRecent(ctx, oldestBlockTime, startedAt) {
+	r.onAbsence = nil
+	dependsOnLookups := len(r.RemainingIndexes) > 1 || (len(r.RemainingIndexes) == 1 && len(r.RelatedIDs) > 0)
+	if err == nil && dependsOnLookups && !r.isBlockRecent(ctx, oldestBlockTime, startedAt) {
 		if err = r.Client.WaitForCurrentBlock(ctx); err == nil {
 			err = r.CheckPayments(ctx)
 		}

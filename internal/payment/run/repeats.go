@@ -26,6 +26,7 @@ func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
 		}
 		return ids
 	}
+	hasOwnOutcome := r.collectIDsWithOutcomes()
 	return r.lookUpRows(ctx, indexes, listIDs, true, func(index int, lookups []client.Lookup) error {
 		transfer, secondaryCount := &r.Transfers[index], len(lookups)-len(r.listRelatedIDs(index))
 		for _, lookup := range lookups[:secondaryCount] {
@@ -34,6 +35,8 @@ func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
 			case receipt != nil && receipt.ID == transfer.ID: // It has an outcome since checkIDs.
 				return r.checkIDs(ctx, []int{index})
 			case r.omitConfirmedID(index, lookup.ID):
+			case receipt != nil && hasOwnOutcome[receipt.ID] && slices.Contains(r.RelatedIDs[receipt.ID], identity.RelatedID{ID: lookup.ID}):
+				removeSecondaryID(transfer, lookup.ID)
 			case receipt != nil:
 				r.Results[index] = newDuplicate(describeRepeat(transfer, lookup.ID, describeReceipt(receipt)))
 				return nil
@@ -42,9 +45,21 @@ func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
 					describeRepeat(transfer, lookup.ID, prunedPayment))
 			}
 		}
-		r.checkRelatedIDs(index, lookups[secondaryCount:])
+		r.checkRelatedIDs(index, lookups[secondaryCount:], hasOwnOutcome)
 		return nil
 	})
+}
+
+// collectIDsWithOutcomes returns the IDs of the file's payments that have their own receipts, if the file has related IDs.
+// Another payment of the same file is no export of those, even if an earlier message has paid them.
+func (r *Run) collectIDsWithOutcomes() map[string]bool {
+	hasOwnOutcome := map[string]bool{}
+	for index := 0; index < len(r.Results) && len(r.RelatedIDs) > 0; index++ {
+		if r.Results[index].Status.HasReceipt() {
+			hasOwnOutcome[r.Transfers[index].ID] = true
+		}
+	}
+	return hasOwnOutcome
 }
 
 func (r *Run) listRelatedIDs(index int) []identity.RelatedID {
@@ -55,11 +70,11 @@ func (r *Run) listRelatedIDs(index int) []identity.RelatedID {
 }
 
 // checkRelatedIDs takes the lookups of the result of listRelatedIDs.
-func (r *Run) checkRelatedIDs(index int, lookups []client.Lookup) {
+func (r *Run) checkRelatedIDs(index int, lookups []client.Lookup, hasOwnOutcome map[string]bool) {
 	transfer := &r.Transfers[index]
 	for position, related := range r.listRelatedIDs(index) {
 		switch receipt := lookups[position].Receipt; {
-		case receipt != nil && related.IsRepeatedBy(transfer, receipt, r.Genesis.Decimals):
+		case receipt != nil && !hasOwnOutcome[receipt.ID] && related.IsRepeatedBy(transfer, receipt, r.Genesis.Decimals):
 			r.Results[index] = newDuplicate(newRepeatError(describeReceipt(receipt)))
 			return
 		case isPruned(&lookups[position]) && related.RowSince == nil:
@@ -77,9 +92,13 @@ func isDerivedID(transfer *types.Transfer, secondaryID string) bool {
 func (r *Run) omitConfirmedID(index int, secondaryID string) (isOmitted bool) {
 	transfer := &r.Transfers[index]
 	if isOmitted = r.ConfirmedIDs[transfer.ID] && isDerivedID(transfer, secondaryID); isOmitted {
-		transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], secondaryID)] = ""
+		removeSecondaryID(transfer, secondaryID)
 	}
 	return isOmitted
+}
+
+func removeSecondaryID(transfer *types.Transfer, secondaryID string) {
+	transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], secondaryID)] = ""
 }
 
 // describeRepeat returns the cause for transfer, whose secondaryID is that of original.
