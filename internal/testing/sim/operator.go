@@ -87,7 +87,8 @@ func (h *Host) isConfirmationInForce() bool {
 
 // canAttemptConfirmation adds the runbook's conditions that the process uses its digest store, and shows no rollback.
 func (h *Host) canAttemptConfirmation() bool {
-	return h.canBeConfirmed() && !h.mayShowRollback && h.getStore().Outage == OutageNone && !h.hasLeftItsStore()
+	return h.canBeConfirmed() && !h.mayShowRollback && h.getStore().Outage == OutageNone && !h.hasLeftItsStore() &&
+		h.volatileStore.Outage == OutageNone
 }
 
 // attemptConfirmation starts the deadlines of promise 5 whether or not the process shows a confirmation code.
