@@ -140,8 +140,8 @@ func (n *Node) Broadcast(kind wire.Kind, payload []byte) {
 	}
 }
 
-// CanVote is the opposite of IsSyncing.
-func (n *Node) CanVote() bool { return !n.IsUnsynced }
+// IsActive is the opposite of IsSyncing.
+func (n *Node) IsActive() bool { return !n.IsUnsynced }
 
 // IsSyncing returns the IsUnsynced field.
 func (n *Node) IsSyncing() bool { return n.IsUnsynced }

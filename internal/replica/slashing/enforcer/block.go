@@ -32,7 +32,7 @@ func (e *Enforcer) AllowBlock(block *types.Block, result *ledger.Result, leader 
 	e.proposedHeight = max(e.proposedHeight, block.Header.Height)
 	isAllowed := e.checkOmissions(block, result, leader)
 	if isAllowed {
-		e.approvals.addBlock(block.Header.Height, result.PaidOut)
+		e.approvals.addBlock(block.Header.Height, result)
 	}
 	return isAllowed
 }

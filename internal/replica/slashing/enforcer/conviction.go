@@ -5,10 +5,10 @@ import (
 	"errors"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/ledger"
 	"marlowe.example/marrow/internal/replica/loop"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -40,9 +40,20 @@ func (e *Enforcer) recordForeignApprovals() {
 	e.approvals.lastForeignSlot = e.ctx.Genesis.LastEndedSlot(e.ctx.Now()) + 2
 }
 
-func (a *payoutApprovals) addBlock(height uint64, paidOut types.Bitmap) {
-	for key := range paidOut.All() {
-		a.heights[key] = max(a.heights[key], height)
+// observeIncarnation runs before next becomes the tip's registry. The role follows a takeover only later.
+func (e *Enforcer) observeIncarnation(next *ledger.Registry) {
+	self, isRegistered := e.peers.Self()
+	if own := e.registry.FindValidator(self); isRegistered && own != nil && own.Incarnation.ID != next.Validators[self].Incarnation.ID {
+		e.recordForeignApprovals()
+	}
+}
+
+// addBlock takes the end of an era for a payout of every deposit, because other processes or keys may approve from there on.
+func (a *payoutApprovals) addBlock(height uint64, result *ledger.Result) {
+	for key := range types.NodeID(len(result.Registry.Keys)) {
+		if result.PaidOut.Has(key) || (result.EndsEra && result.Registry.HasDeposit(key)) {
+			a.heights[key] = max(a.heights[key], height)
+		}
 	}
 }
 
@@ -54,23 +65,30 @@ func (e *Enforcer) isPenalized(key types.NodeID) bool {
 	return e.registry.FindLastHolder(key).Penalty != nil
 }
 
-// canWithholdPayouts reports whether each of the registered keys is penalized, or gets no payout with this validator's approval.
-func (e *Enforcer) canWithholdPayouts(keys types.Bitmap) bool {
-	knowsApprovals := e.peers.CanVote() && e.registry.Slot > e.approvals.lastForeignSlot
+// canWithholdPayouts reports whether each of the registered keys is penalized, or gets no payout with this validator's
+// approval. Only the processes that are active in one era form a quorum, so it speaks for no other era than its own.
+func (e *Enforcer) canWithholdPayouts(keys types.Bitmap, era uint64) bool {
+	knowsApprovals := era == e.registry.Set.Era() && e.peers.IsActive() && e.registry.Slot > e.approvals.lastForeignSlot
 	return len(voteindex.FilterSigners(keys, func(key types.NodeID) bool {
 		isWithheld := knowsApprovals && e.approvals.heights[key] == 0 && e.pending.Offenders.Has(key) && e.registry.HasDeposit(key)
 		return !isWithheld && !e.isPenalized(key)
 	})) == 0
 }
 
-// A payout query is a copy request whose only vote is its header again. A release without such
-// queries refuses that vote, and so does not respond.
-func isPayoutQuery(request voteCheckRequest) bool {
-	return len(request) == 2 && isCopyHeader(&request[0]) && isCopyHeader(&request[1])
+// A payout query is a copy request whose only vote has no target, and the era as its source round.
+// A release without such queries refuses that vote, and so does not respond.
+func newPayoutQuery(keys types.Bitmap, era uint64) voteCheckRequest {
+	query := voteCheckRequest{newCopyHeader(keys), newCopyHeader(keys)}
+	query[1].Link.Source.Round = era
+	return query
 }
 
-func (e *Enforcer) servePayoutQuery(keys types.Bitmap, respond func(codec.Value)) {
-	if areRegistered(e.registry, keys) && e.canWithholdPayouts(keys) {
+func isPayoutQuery(request voteCheckRequest) bool {
+	return len(request) == 2 && isCopyHeader(&request[0]) && request[1].Link.Target == types.Checkpoint{}
+}
+
+func (e *Enforcer) servePayoutQuery(query voteCheckRequest, respond func(codec.Value)) {
+	if keys, era := query[0].Signers, query[1].Link.Source.Round; areRegistered(e.registry, keys) && e.canWithholdPayouts(keys, era) {
 		respond(new(voteCheckResponse))
 	}
 }
@@ -87,17 +105,18 @@ func (e *Enforcer) sendPayoutQueries(keys types.Bitmap) {
 		e.holdings[key].nextQueryAt = e.ctx.Elapsed() + e.ctx.Slot
 	}
 	var confirmers types.Bitmap
+	set := e.registry.Set
 	addConfirmer := func(node types.NodeID) {
-		if confirmers.Add(node); e.isQuorum(confirmers) {
+		if confirmers.Add(node); set.IsQuorum(set.SumStake(confirmers)) {
 			for key := range keys.Intersect(e.pending.Offenders).All() {
 				e.holdings[key].isPayoutWithheld = true
 			}
 		}
 	}
-	if self, isRegistered := e.peers.Self(); isRegistered && self < types.FirstObserverID && e.canWithholdPayouts(keys) {
+	if self, isRegistered := e.peers.Self(); isRegistered && self < types.FirstObserverID && e.canWithholdPayouts(keys, set.Era()) {
 		addConfirmer(self)
 	}
-	query := voteCheckRequest(slices.Repeat([]types.Aggregate{newCopyHeader(keys)}, 2))
+	query := newPayoutQuery(keys, set.Era())
 	for _, peer := range e.peers.ListConnected() {
 		if peer.Node >= types.FirstObserverID {
 			continue

@@ -1,9 +1,12 @@
 package enforcer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
 
@@ -71,6 +74,50 @@ func TestApprovedPayoutPreventsAConviction(t *testing.T) {
 			c.publishBlock(c.AppendBlock())
 			c.runForSlots(1)
 			c.requireVerdict(verdict, StatusNoDeposit)
+		})
+	}
+}
+
+// buildTakeover returns the tip as if it had registered other processes for the validators 1 and 2.
+func (c *cluster) buildTakeover() *ledger.Finalized {
+	tip := c.Blocks[len(c.Blocks)-1]
+	finalized, result, registry := *tip, *tip.Result, *tip.Result.Registry
+	registry.Validators = slices.Clone(registry.Validators)
+	registry.Validators[1].Incarnation.ID[0]++
+	registry.Validators[2].Incarnation.ID[0]++
+	registry.Set = testnet.Must(types.NewValidatorSet(registry.Set.Era()+1, registry.Set.Validators()))
+	finalized.Result, result.Registry, result.EndsEra = &result, &registry, true
+	return &finalized
+}
+
+// The quorum needs one of the nodes 1 and 2, whose standbys may have approved the payout.
+func TestFormerPrimariesConfirmNoConviction(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyTakeover func(c *cluster, takeover *ledger.Finalized)
+		expected      Status
+	}{
+		"no takeover": {func(*cluster, *ledger.Finalized) {}, StatusConvicted},
+		"earlier era": {func(c *cluster, takeover *ledger.Finalized) {
+			for _, id := range []int{0, 3, 4} {
+				c.nodes[id].HandleFinalized(takeover)
+			}
+		}, StatusUndecided},
+		"approved takeover": {func(c *cluster, takeover *ledger.Finalized) {
+			block := &types.Block{Header: types.Header{Height: c.Tip.Header.Height + 1}}
+			for _, node := range c.nodes[1:3] {
+				node.AllowBlock(block, takeover.Result, 0)
+			}
+		}, StatusUndecided},
+		"finalized takeover": {(*cluster).publishBlock, StatusUndecided},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 5)
+			c.withdrawDeposits(0, exitingValidator)
+			c.runForSlots(time.Duration(c.Tip.Header.Slot))
+			test.applyTakeover(c, c.buildTakeover())
+			verdict := c.submitEvidence()
+			c.runForSlots(convictionTimeoutSlots)
+			c.requireVerdict(verdict, test.expected)
 		})
 	}
 }

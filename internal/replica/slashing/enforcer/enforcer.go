@@ -37,7 +37,7 @@ var Kinds = []wire.Kind{wire.KindEvidence, wire.KindStrayVotes, wire.KindVoteChe
 type Peers interface {
 	Self() (types.NodeID, bool)
 	IsSyncing() bool
-	CanVote() bool
+	IsActive() bool
 	ListConnected() []wire.Peer
 	GetHeight(peer wire.Peer) uint64
 	SampleLive(count int) []wire.Peer
@@ -60,7 +60,7 @@ type peerTable struct {
 	*peers.Dials
 }
 
-func (t peerTable) CanVote() bool { return t.Role().CanVote() }
+func (t peerTable) IsActive() bool { return t.Role() == peers.RoleActive }
 
 // Enforcer is used on the loop only, except for Votes.
 type Enforcer struct {
@@ -228,7 +228,7 @@ func (e *Enforcer) isDetached() bool {
 
 // HandleTick must be called once per slot.
 func (e *Enforcer) HandleTick() {
-	if !e.peers.CanVote() {
+	if !e.peers.IsActive() {
 		e.recordForeignApprovals()
 	}
 	isDetached := e.isDetached()
@@ -246,6 +246,7 @@ func (e *Enforcer) HandleFinalized(finalized *ledger.Finalized) {
 	keyCount := len(e.registry.Keys)
 	e.tipReceivedAt = e.ctx.Elapsed()
 	e.approvals.removeThrough(height)
+	e.observeIncarnation(finalized.Result.Registry)
 	if e.registry = finalized.Result.Registry; len(e.registry.Keys) > keyCount {
 		e.retryUnregisteredVotes()
 	}

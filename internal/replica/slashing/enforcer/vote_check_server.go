@@ -41,7 +41,7 @@ func (e *Enforcer) serveVoteCheck(peer wire.Peer, request *voteCheckRequest, res
 		return
 	}
 	if isPayoutQuery(*request) {
-		e.servePayoutQuery((*request)[0].Signers, respond)
+		e.servePayoutQuery(*request, respond)
 		return
 	}
 	if header := &(*request)[0]; isCopyHeader(header) {
