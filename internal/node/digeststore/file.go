@@ -100,6 +100,9 @@ func (s *fileStore) swapDigest(_ context.Context, incarnation types.IncarnationI
 		return err
 	}
 	defer file.Close()
+	if flags&os.O_CREATE != 0 {
+		s.shareEntry(file)
+	}
 	// The holder of the lock is another process of this incarnation, and only one of the two may continue.
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		return signer.ErrDigestMismatch
@@ -132,6 +135,15 @@ func (s *fileStore) swapDigest(_ context.Context, incarnation types.IncarnationI
 		return recordlog.SyncDirectory(vfs.Default, s.directory)
 	}
 	return nil
+}
+
+// shareEntry opens file to the users that can replace it anyway. The hosts of a pair can have different user IDs,
+// and each writes idEntry and revokes the other's entries. A failure shows when the other host opens the file.
+func (s *fileStore) shareEntry(file *os.File) {
+	if info, err := os.Stat(s.directory); err == nil && info.Mode()&0o022 != 0 && info.Mode()&fs.ModeSticky == 0 {
+		writeBits := info.Mode() & 0o022
+		_ = file.Chmod(0o600 | writeBits | writeBits<<1)
+	}
 }
 
 func (s *fileStore) revokeEntries(ctx context.Context, kept types.IncarnationID) error {

@@ -284,3 +284,22 @@ func BenchmarkSwap(b *testing.B) {
 		})
 	}
 }
+
+func TestEntriesAreOpenToTheUsersThatCanReplaceThem(t *testing.T) {
+	for directoryMode, expected := range map[os.FileMode]os.FileMode{
+		0o700: 0o600, 0o755: 0o600, 0o775: 0o660, 0o777: 0o666, 0o777 | os.ModeSticky: 0o600,
+	} {
+		directory := t.TempDir()
+		testnet.Must(0, os.Chmod(directory, directoryMode))
+		store := NewDirectory(directory, types.Hash{1})
+		testnet.Must(store.Identify())
+		requireSwap(t, store, firstID, noDigest, types.Hash{1}, nil)
+		var modes []os.FileMode
+		for _, file := range testnet.Must(os.ReadDir(directory)) {
+			modes = append(modes, testnet.Must(file.Info()).Mode())
+		}
+		if !slices.Equal(modes, []os.FileMode{expected, expected}) {
+			t.Errorf("directory mode %v: the entries have modes %v, expected %v for both", directoryMode, modes, expected)
+		}
+	}
+}
