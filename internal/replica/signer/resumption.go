@@ -43,7 +43,9 @@ func (s *Signer) drawDigest() types.Hash {
 	for offset := 0; offset < len(nonce); offset += 8 {
 		binary.BigEndian.PutUint64(nonce[offset:], s.random.Uint64())
 	}
-	return types.HashInDomain("watermarks", &nonce, (*fencedRecord)(&s.record))
+	digest := types.HashInDomain("watermarks", &nonce, (*fencedRecord)(&s.record))
+	copy(digest[len(digest)-len(storeListTag):], storeListTag)
+	return digest
 }
 
 // createIncarnation draws a new ID, in the best store up to limit that answers. It keeps the watermarks.
@@ -162,7 +164,7 @@ func (s *Signer) resumeRecord(isDamaged bool) (isCurrent bool, err error) {
 			err = s.saveRecord()
 		}
 	}
-	if err == nil && isRestored {
+	if err == nil && hasMarker(s.config.FS, s.config.Path+restoreMarkerSuffix) {
 		err = s.removeMarker(restoreMarkerSuffix)
 	}
 	return isCurrent, err

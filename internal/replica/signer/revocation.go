@@ -20,7 +20,11 @@ const storeListSuffix = "-stores"
 
 var storeListFormat = recordlog.Format{Name: "digest-store-list", Version: 1}
 
-// unknownStore stands for the stores of a record whose list is missing or damaged.
+// storeListTag ends each digest of a release that keeps the list. Commit 6412435f ignores
+// the list, and replaces the digest, so a record without the tag may have used other stores.
+const storeListTag = "stores:1"
+
+// unknownStore stands for the stores of a record whose list is missing, damaged or outdated.
 var unknownStore = StoreName{ID: "unknown", Address: "any store of this home that its configuration no longer names"}
 
 // UnreachableStoresError refuses a confirmation until the operator states that Stores are erased.
@@ -77,13 +81,15 @@ func (l *storeList) dropEarlierStores(at location) {
 // loadStoreList runs at the start, after the record is read.
 func (s *Signer) loadStoreList() error {
 	content, err := recordlog.ReadFile(s.config.FS, s.config.Path+storeListSuffix, storeListFormat)
-	switch own := &s.record.incarnation; {
-	case err == nil && json.Unmarshal(content, &s.stores.used) == nil:
+	if err == nil && json.Unmarshal(content, &s.stores.used) == nil {
 		s.stores.saved = content
-	case err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged):
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged) {
 		return fmt.Errorf("read the list of digest stores: %w", err)
-	case !own.ID.IsZero() && own.location != locationUnclaimed:
-		s.stores.used = []StoreName{unknownStore}
+	}
+	own := &s.record.incarnation
+	isComplete := s.stores.saved != nil && bytes.HasSuffix(own.digest[:], []byte(storeListTag))
+	if !isComplete && !own.ID.IsZero() && own.location != locationUnclaimed && !slices.Contains(s.stores.used, unknownStore) {
+		s.stores.used = slices.Insert(s.stores.used, 0, unknownStore)
 	}
 	return nil
 }

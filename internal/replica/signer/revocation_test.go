@@ -103,6 +103,32 @@ func TestRecordWithoutAStoreListAsksUntilItIsRegistered(t *testing.T) {
 	}
 }
 
+func TestRecordOfAReleaseWithoutStoreListsAsksUntilItIsRegistered(t *testing.T) {
+	h := startHost(nil)
+	entry := h.GetState().ID
+	// Commit 6412435f has moved the incarnation to a store, which the configuration no longer names.
+	h.record.incarnation.location, h.record.incarnation.digest = locationPersistent, types.Hash{1}
+	testnet.Must(0, h.writeRecord())
+	for range 2 {
+		h.restart()
+		h.requireUnreachable(t, entry, unknownStore.ID)
+	}
+	entry = h.GetState().ID
+	h.approve(entry, 2)
+	if h.reboot(); h.confirm(entry) != nil {
+		t.Error("the home has asked about a store from before its registration")
+	}
+}
+
+func TestRestoreMarkerOfARegisteredRecordIsIgnored(t *testing.T) {
+	h := startHost(nil)
+	entry, path := h.GetState().ID, h.config.Path+restoreMarkerSuffix
+	testnet.Must(0, h.createRollbackMarker(path))
+	if h.restart(); !h.approve(entry, 2) || hasMarker(h.disk, path) {
+		t.Errorf("the state is %+v, expected incarnation %v and no marker", h.GetState(), entry)
+	}
+}
+
 func TestConfirmationWhoseSwapFailsNeverTakesEffect(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		h, entry := startHost(newMemoryStore()), types.IncarnationID{1}

@@ -24,9 +24,14 @@ func ListRestoreMarkers(path string) []string {
 	return []string{path + RollbackMarkerSuffix, path + restoreMarkerSuffix}
 }
 
-// IsRestored reports whether no signer has opened the watermarks at path since a restore.
+// IsRestored reports whether no signer has opened the watermarks at path since a restore. It needs both
+// markers, because commit 6412435f removes only that of the rollback, once it has registered the home.
 func IsRestored(fs vfs.FS, path string) bool {
-	_, err := fs.Stat(path + restoreMarkerSuffix)
+	return hasMarker(fs, path+restoreMarkerSuffix) && hasMarker(fs, path+RollbackMarkerSuffix)
+}
+
+func hasMarker(fs vfs.FS, path string) bool {
+	_, err := fs.Stat(path)
 	return err == nil
 }
 
