@@ -12,7 +12,7 @@
 - A node on a third branch that left earlier keeps its own report, whose disputed height is lower.
 
 **Limits.** A node that lacks the report's era answers `not_ready`, and does not keep the report. A report from an era that only another branch has is refused; one between that branch and the node's own halts it.
-A peer of 6412435f cannot decode a notice with a report.
+A peer of 6412435f cannot decode a notice with a report. It disconnects the sender and keeps settling, so the changelog says which node to choose.
 
 **Cost.** One report at a time is verified, on the lane of unsolicited votes.
 

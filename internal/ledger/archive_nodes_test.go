@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -219,4 +220,19 @@ func TestSuccessorNetworkRenumbersTheArchiveNodes(t *testing.T) {
 	expected[1].Node, expected[2].Node = 4, 6
 	assertEqual(t, "archive nodes without one", exportNodes(3), expected)
 	assertEqual(t, "archive nodes without two", exportNodes(3, 5), nil)
+}
+
+func TestPenalizedArchiveNodesStayInTheMeshUntilTheirHistoryIsCopied(t *testing.T) {
+	t.Parallel()
+	knownissue.ExpectFailure(t, "Penalized archive nodes must hand over pruned history.", "no node of the mesh has the pruned blocks", func(t *testing.T) {
+		f, founders := newArchiveFixture(t), []types.NodeID{0, 1, 2, 3, 4}
+		f.attestHeights(1, 15, founders...)
+		f.assertPrunableHeight(1, 15)
+		f.slashValidators(founders...)
+		f.advanceTo(f.Tip.Header.Height + rules.ExitGraceBlocks)
+		f.assertArchiveNodes(founders, 5, 6, 7)
+		if registry := f.Ledger.Registry(); !slices.ContainsFunc(registry.Nodes(), func(node ledger.Node) bool { return registry.IsArchiveNode(node.ID) }) {
+			t.Error("no node of the mesh has the pruned blocks, expected the former archive nodes to stay until the next list has them")
+		}
+	})
 }
