@@ -123,7 +123,7 @@ func (d *Disseminator) handleForwarded(sender wire.Peer, message *forwarded) {
 	}
 	if d.queue.Len() > previousCount {
 		d.ctx.SetMessageCost(droppedBytes)
-		d.isDue = d.isDue || (message.hasBacklog && d.sizeBytes >= d.tuning.BundleBytes)
+		d.isDue = d.isDue || (message.hasBacklog && d.sizeBytes >= d.tuning.BundleBytes && !d.batches.IsAtBudget())
 		// A sender that receives no batches expects the shortest round interval.
 		d.scheduleRound(max(timeout/2-d.tuning.ProcessingDelay, d.tuning.CollectionDelay))
 		d.startRound()
@@ -135,8 +135,12 @@ func (d *Disseminator) addQueuedBytes(sender types.NodeID, deltaBytes int) {
 	d.senderBytes[sender] += deltaBytes
 }
 
-// getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal.
+// getTimeUntilDeadline returns how long a batch can wait and still reach the leader before its seal. While blocks leave
+// batches waiting, none is urgent, and small ones would only take the CPU time that the slowest validators lack.
 func (d *Disseminator) getTimeUntilDeadline() time.Duration {
+	if d.batches.IsAtBudget() {
+		return d.ctx.Slot
+	}
 	return getTimeUntilSeal(d.ctx, d.peers, d.turn) - d.peers.Timing.EstimateLatency(d.turn.Leader) - d.tuning.PublishMargin
 }
 

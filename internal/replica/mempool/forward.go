@@ -111,6 +111,8 @@ func (p *Pool) scheduleForwarding() {
 		remaining -= attestationDelay
 	}
 	switch {
+	case p.batches.IsAtBudget():
+		delay = 2 * p.tuning.CollectionDelay // The transactions would not reach the open block.
 	case remaining > 3*margin:
 		delay = min(delay, remaining-margin-time.Duration(p.ctx.Random().Int64N(int64(2*margin))))
 	case remaining >= 0:
@@ -152,7 +154,7 @@ func (p *Pool) isFirstFailover(added *Transaction) bool {
 	if p.turn.Schedule == nil || !p.turn.GetNextRules().HasKeepers {
 		return false
 	}
-	isFirst := p.peers.Sites.IsWideArea() && p.keepers.EstimateDelay() == 0
+	isFirst := p.peers.Sites.IsWideArea() && p.keepers.EstimateDelay() == 0 && !p.batches.IsAtBudget()
 	return isFirst && p.turn.Registry().NeedsKeeper(&added.RawTransaction) &&
 		!p.keepers.CanAttestLocally(added.MemberName)
 }

@@ -81,6 +81,7 @@ type Quota struct {
 	mutex sync.Mutex
 	usage
 	limitBytes, floorBytes, maxBytes int
+	validatorCount                   int
 	// sharedBytes is the part of the network's capacity that any node may use, whatever it has delivered before.
 	sharedBytes int
 	// deferredBytes are pending, but no load. Under a low limit they would shut out all other transactions.
@@ -182,7 +183,7 @@ func (q *Quota) getCongestedLimit() int {
 		limitBytes = max(limitBytes, q.sharedBytes)
 	}
 	if budgetBytes := q.network.GetReachedBudgetBytes(); budgetBytes > 0 {
-		limitBytes = max(int(q.blockShare*float64(budgetBytes))*3/2, q.floorBytes)
+		limitBytes = max(int(q.blockShare*float64(budgetBytes))*3/2, min(q.floorBytes, budgetBytes/2/max(q.validatorCount, 1)))
 	}
 	return min(limitBytes, q.maxBytes)
 }
@@ -267,7 +268,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 	minBacklogBytes := max((q.memberBytes.GetTotal()+q.resolvedBytes)/8, q.tuning.MinBacklogBytes)
 	q.trackOverload(load.overdueBytes > minBacklogBytes && !endsStall)
 	q.sharedBytes, q.deferredBytes = load.peakBlockBytes/sharedBlockDivisor, load.deferredBytes
-	q.floorBytes, q.maxBytes = q.computeFloor(load), q.computeMaximum()
+	q.floorBytes, q.maxBytes, q.validatorCount = q.computeFloor(load), q.computeMaximum(), load.validatorCount
 	switch {
 	case q.wasCongested || q.hasBacklog:
 		q.limitBytes = q.getCongestedLimit()

@@ -238,6 +238,17 @@ func TestLimitFollowsAReducedBudgetBeforeTheNextBlock(t *testing.T) {
 	}
 }
 
+func TestFloorsOfManyNodesAddUpToHalfOfAReachedBudget(t *testing.T) {
+	const validatorCount, budgetBytes = 640, 4_400_000
+	m := newLinkModel()
+	m.quota.network = &fakeNetworkLoad{budgetBytes: budgetBytes}
+	m.quota.adjustLimit(blockLoad{fullBlockBytes: 100 << 20, validatorCount: validatorCount})
+	m.quota.stall = stallAllowance{}
+	if totalBytes := validatorCount * m.quota.getLimitBytes(); totalBytes > budgetBytes/2 {
+		t.Errorf("nodes without a share of the last blocks admit %d bytes in all, expected at most %d", totalBytes, budgetBytes/2)
+	}
+}
+
 func TestManyBusyMembersDoNotShutOutASmallOne(t *testing.T) {
 	const memberCount, memberBytes = 32, 100_000
 	m := newLinkModel()

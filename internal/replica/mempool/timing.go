@@ -21,6 +21,9 @@ func getTimeUntilSeal(ctx *loop.Context, table *peers.Table, turn schedule.Turn)
 func getRoundInterval(ctx *loop.Context, batches *batchpool.Pool) time.Duration {
 	values := &ctx.Tuning().Batches
 	roundBytes := batches.CountRecentSenders() * values.WideAreaBatchBytes
+	if batches.IsAtBudget() {
+		roundBytes *= 2
+	}
 	fillDuration := ctx.Slot * time.Duration(roundBytes) / time.Duration(max(ctx.LastBlockBytes, values.MinPeakBytes))
 	return min(max(fillDuration, values.CollectionDelay), values.MaxRoundInterval)
 }

@@ -57,6 +57,9 @@ func (p *Pool) updateStandingQueue() {
 // WasBudgetReached reports whether the finalized block has left batches waiting, although it had at least the floor.
 func (p *Pool) WasBudgetReached() bool { return p.history.wasBudgetReached }
 
+// IsAtBudget reports whether a new batch is likely to miss the open block, because leaders stop at their budget.
+func (p *Pool) IsAtBudget() bool { return p.WasBudgetReached() || p.GetReachedBudgetBytes() > 0 }
+
 func (h *history) getBlockBytes(height, age uint64) int {
 	count := uint64(len(h.blockBytes))
 	return h.blockBytes[(height+count-age)%count]
@@ -72,10 +75,18 @@ func (h *history) recordBacklog(height uint64, unorderedBytes, floorBytes int) {
 	}
 }
 
+func (h *history) listRecentBytes(height uint64) []int {
+	return []int{h.getBlockBytes(height, 0), h.getBlockBytes(height, 1), h.getBlockBytes(height, 2)}
+}
+
+// getUsualBytes ignores one small block of a late leader.
+func (h *history) getUsualBytes(height uint64, floorBytes int) float64 {
+	recent := h.listRecentBytes(height)
+	return float64(max(recent[0], slices.Sorted(slices.Values(recent))[1], floorBytes))
+}
+
 func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, floorBytes int) int {
-	recent := []int{h.getBlockBytes(height, 0), h.getBlockBytes(height, 1), h.getBlockBytes(height, 2)}
-	// The median ignores one small block of a late leader.
-	usualBytes := float64(max(recent[0], slices.Sorted(slices.Values(recent))[1], floorBytes))
+	recent, usualBytes := h.listRecentBytes(height), h.getUsualBytes(height, floorBytes)
 	var budgetBytes float64
 	switch wasRecentlyReached := height < h.fastGrowthHeight; {
 	case lag == peers.LagSeveralBlocks:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/schedule"
 	"marlowe.example/marrow/types"
 )
 
@@ -54,5 +55,22 @@ func TestLargeBatchesDoNotTakeTheBudgetOfOtherSenders(t *testing.T) {
 	}
 	if budgetBytes := p.tuning.FloorBytesPerSlot; !p.FitsBudget(budgetBytes, budgetBytes, smallContentBytes) || p.FitsBudget(budgetBytes, budgetBytes, budgetBytes/2) {
 		t.Error("a block at its budget must take a batch only from a sender below its share")
+	}
+}
+
+func TestDisseminatorsLeaveHalfABlockWaitingOnceTheBudgetIsReached(t *testing.T) {
+	p := newTestPool()
+	self, other, floorBytes := p.ListDisseminatorsAt(0)[0], p.ListDisseminatorsAt(0)[1], p.tuning.FloorBytesPerSlot
+	p.unorderedBytes[other] = floorBytes / 4
+	if windowBytes := p.GetWindowBytes(self); windowBytes != WindowBytes {
+		t.Errorf("the window has %d bytes below the budget, expected %d", windowBytes, WindowBytes)
+	}
+	p.history.wasBudgetReached = true
+	if windowBytes := p.GetWindowBytes(self); windowBytes != floorBytes/4 {
+		t.Errorf("the window has %d bytes at the budget, expected %d", windowBytes, floorBytes/4)
+	}
+	p.unorderedBytes[other] = floorBytes
+	if windowBytes, expected := p.GetWindowBytes(self), floorBytes/2/schedule.MaxDisseminators; windowBytes != expected {
+		t.Errorf("the window has %d bytes beside another sender's backlog, expected %d", windowBytes, expected)
 	}
 }
