@@ -35,9 +35,14 @@ func (g *Gateway) handleActionMessage(ctx context.Context, w http.ResponseWriter
 	}
 	// A message whose payments cannot all be named is refused before anything is sent.
 	actions, reported := make([]action, len(request.Actions)), make([]iso20022.Result, len(request.Actions))
+	ids := make([]string, len(actions))
 	for index := range actions {
-		if actions[index], err = g.convertAction(request.Kind, &request.Actions[index]); err != nil {
+		source := &request.Actions[index]
+		if actions[index], err = g.convertAction(request.Kind, source); err != nil {
 			return err
+		}
+		if ids[index] = source.ID; source.HasDefaultID {
+			actions[index].messageNames = ids
 		}
 	}
 	results := make([]run.Result, len(actions))

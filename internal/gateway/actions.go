@@ -45,9 +45,10 @@ type action struct {
 	kind    *actionKind
 	payment paymentName
 	reason  types.ReasonCode
-	// amount and returnName are those of returns.Request.
-	amount     uint64
-	returnName string
+	// amount, returnName and messageNames are those of returns.Request.
+	amount       uint64
+	returnName   string
+	messageNames []string
 	// cancelsQueued is set for a recall whose caller cancels the payment instead if it is queued.
 	cancelsQueued bool
 }
@@ -194,6 +195,7 @@ func (g *Gateway) resolvePayment(ctx context.Context, a action, original run.Res
 func (g *Gateway) newReturnRequest(a action) returns.Request {
 	return returns.Request{
 		Payer: a.payment.payer, PaymentID: a.payment.id, Payee: g.member, Amount: a.amount, Reason: a.reason, Name: a.returnName,
+		MessageNames: a.messageNames,
 	}
 }
 

@@ -106,12 +106,33 @@ func TestEachConfirmedReturnMovesMoney(t *testing.T) {
 	repeated := formatTransactions("TxInf", formatReturn("a", originals[0], "10"), formatReturn("a", originals[0], "10"), formatReturn("a", originals[1], "10"))
 	for range 2 {
 		payee.postPayment(repeated).requireCodes(http.StatusOK, "ACSC RJCT AM05 ACSC")
-		for _, messageID := range []string{"first", "second"} {
-			message := regexp.MustCompile("<MsgId>[^<]*").ReplaceAllString(formatReturn("NOTPROVIDED", originals[0], "1"), "<MsgId>"+messageID)
-			payee.postPayment(message).requireCodes(http.StatusOK, "ACSC")
-		}
+		payee.postPayment(replaceMessageID(formatReturn("NOTPROVIDED", originals[0], "1"), "first")).requireCodes(http.StatusOK, "ACSC")
+		payee.postPayment(replaceMessageID(formatReturn("NOTPROVIDED", originals[0], "2"), "second")).requireCodes(http.StatusOK, "ACSC")
 	}
-	payer.requireBalance("member0/1", "99999822.00", "0.00")
+	payer.requireBalance("member0/1", "99999823.00", "0.00")
+}
+
+func replaceMessageID(message, messageID string) string {
+	return regexp.MustCompile("<MsgId>[^<]*").ReplaceAllString(message, "<MsgId>"+messageID)
+}
+
+func TestResentReturnWithoutAnIDIsNotPaidAgain(t *testing.T) {
+	n := startNetwork(t)
+	payer, payee := n.startGateway(0), n.startGateway(1)
+	payer.postPayment(formatCreditTransfer("m", newNumberedPayment(0, "100", "member1/0"))).requireCodes(http.StatusOK, "ACSC")
+	original := formatReferences("Orgnl", 0) + formatClearingMember("MRW", "member0")
+	withPlaceholder := formatReturn("NOTPROVIDED", original, "10")
+	message := formatTransactions("TxInf", withPlaceholder, strings.Replace(withPlaceholder, "<RtrId>NOTPROVIDED</RtrId>", "", 1))
+	for range 2 {
+		payee.postPayment(message).requireCodes(http.StatusOK, "ACSC ACSC")
+		payee.postPayment(replaceMessageID(message, "resent")).requireCodes(http.StatusOK, "PDNG NARR PDNG NARR")
+	}
+	payee.postPayment(formatReturn("third", original, "10")).requireCodes(http.StatusOK, "ACSC")
+
+	// A gateway of commit 6412435f uses the placeholder as the name. This return leaves nothing.
+	payee.postAction("member0/"+formatUETR(0)+"/return", `{"id": "NOTPROVIDED", "amount": "70", "reason": "FOCR"}`).requireAnswer(http.StatusOK, "settled")
+	payee.postPayment(replaceMessageID(formatReturn("NOTPROVIDED", original, "70"), "upgraded")).requireCodes(http.StatusOK, "PDNG NARR")
+	payer.requireBalance("member0/1", "100000000.00", "0.00")
 }
 
 func TestMetricsTokenReadsOnlyMetrics(t *testing.T) {

@@ -27,7 +27,8 @@ type Request struct {
 type Action struct {
 	// ID is the StsReqId, StsId, RtrId, CxlId or CxlStsId. Its default is the Request's ID, a slash and
 	// the action's number, so it is the same when the message is repeated.
-	ID string
+	ID           string
+	HasDefaultID bool
 	// References are those of the original payment.
 	References
 	// OriginalMessageID and OriginalMessageName are empty if the message omits them.
@@ -125,6 +126,7 @@ func (r *requestReader) addAction(f fields) error {
 	}
 	a := Action{
 		ID:                cmp.Or(id, r.ID+"/"+strconv.Itoa(len(r.Actions)+1)),
+		HasDefaultID:      id == "",
 		References:        References{f["OrgnlInstrId"], f["OrgnlEndToEndId"], f["OrgnlTxId"], strings.ToLower(f["OrgnlUETR"])},
 		OriginalMessageID: f.getFirst(originalMessageIDPaths...), OriginalMessageName: f.getFirst(originalMessageNamePaths...),
 		ClearingReference: f[layout.clearingPath],

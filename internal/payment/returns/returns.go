@@ -21,6 +21,9 @@ import (
 // CodeExceedsPayment refuses a return of more than the earlier returns leave of the payment.
 const CodeExceedsPayment client.Code = "exceeds_payment"
 
+// CodePossibleRepeat refuses a return with a derived name that may be an earlier return under another name.
+const CodePossibleRepeat client.Code = "possible_repeat"
+
 // Request describes one return. Like an ID, it has one outcome, so a delayed repeat cannot pay what was reported as rejected.
 type Request struct {
 	// Payer and PaymentID name the payment. PaymentID may be a secondary ID.
@@ -33,6 +36,9 @@ type Request struct {
 	Reason types.ReasonCode
 	// Name identifies the return among those of the payment. Without one, Amount does.
 	Name string
+	// MessageNames is nil unless Name is derived from the header of a message, and so changes if that is resent with
+	// a new one. It then has the names of all returns of that message.
+	MessageNames []string
 }
 
 // Validate checks the fields that a user supplies.
@@ -58,8 +64,8 @@ type Return struct {
 // Prepare returns the earlier return that request repeats, or else the transfer to sign. If another signer takes its
 // ID first, call Prepare again.
 //
-// A refusal is a NotSettledError, or a *client.Problem with CodeExceedsPayment, client.CodeIDConflict or
-// client.CodeInvalidRequest.
+// A refusal is a NotSettledError, or a *client.Problem with CodeExceedsPayment, CodePossibleRepeat,
+// client.CodeIDConflict or client.CodeInvalidRequest.
 func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request Request) (*Return, error) {
 	if err := request.Validate(); err != nil {
 		return nil, client.NewProblem(client.CodeInvalidRequest, "%v", err)
@@ -75,6 +81,9 @@ func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request 
 	claim := types.ReturnClaim{OriginalID: original.ID, Name: types.FormatReturnName(request.Name), Reason: request.Reason}
 	if repeated, err := h.findRepeat(claim, request.Amount); repeated != nil || err != nil {
 		return repeated, err
+	}
+	if err := h.checkPossibleRepeat(&request); err != nil {
+		return nil, err
 	}
 	next := types.NewReturn(original, h.attemptCount+1)
 	next.Amount, next.Memo = h.computeRemainder(), claim.FormatMemo(request.Payer)
@@ -118,6 +127,24 @@ func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, e
 		return &h.settled[len(h.settled)-1], nil
 	}
 	return nil, nil
+}
+
+// checkPossibleRepeat fails if request has a derived name, and the amount and reason of a settled return of another message.
+// Paying it could pay twice, and confirming it could confirm money that has not moved.
+func (h *history) checkPossibleRepeat(request *Request) error {
+	if request.MessageNames == nil {
+		return nil
+	}
+	for index := range h.settled {
+		earlier := &h.settled[index]
+		claim, _ := earlier.ParseReturnClaim()
+		hasClaimedName := func(name string) bool { return types.FormatReturnName(name) == claim.Name }
+		if earlier.Amount == request.Amount && claim.Reason == request.Reason && !slices.ContainsFunc(request.MessageNames, hasClaimedName) {
+			return client.NewProblem(CodePossibleRepeat, "a return with this amount and reason has settled at height %d. "+
+				"If this is another one, send it with an RtrId", earlier.Receipt.Height)
+		}
+	}
+	return nil
 }
 
 // ConfirmRejection returns the receipt of a later attempt that has settled request, or else receipt, which is that of an attempt.
