@@ -176,3 +176,11 @@ func TestEmptyValueIsRefusedOnEveryRoute(t *testing.T) {
 	payee.postAction("member0/a/return", "null").requireAnswer(http.StatusBadRequest, "null")
 	payer.requireBalance("member0/1", "99999999.00", "0.00")
 }
+
+func TestResentPaymentWithOnlyAnInstructionIDIsNotRejected(t *testing.T) {
+	knownissue.ExpectFailure(t, "A resent payment with only an `InstrId` is rejected", `codes are "RJCT AM05"`, func(t *testing.T) {
+		hub, payment := startNetwork(t).startGateway(0), testPayment{references: "<InstrId>1</InstrId>", amount: "1", to: "member1/0"}
+		hub.postPayment(formatCreditTransfer("first", payment)).requireCodes(http.StatusOK, "ACSC")
+		hub.postPayment(formatCreditTransfer("second", payment)).requireCodes(http.StatusOK, "ACSC")
+	})
+}
