@@ -38,6 +38,15 @@ Each cell has thousands of transfers per second, the highest lag in blocks, and 
 Among 640 validators one is nearly always restarting, so the strict bound would hold the network near its floor. The chosen one fails only if over 30% of the stake is lost as well, or for machines below the floor.
 `TestSmallSlowValidatorStaysNearTheTip` is the expected failure for that.
 
+## Real processes
+
+[performance.md](../docs/performance.md#overload) has three runs of the case. The gap fell from 12 to 31 s to at most 3.2 s, and the peak rate from 60,000 to about 21,000 per second.
+Blocks oscillate between the floor and 35,000 per second, with a period of about ten. A smaller cut after one block of lag may gain a part of that, and was not tried.
+
+A copy of the case for eight cores has nine slow validators on one core. Its gap was 18.7 s at 6412435f, and 3.1 s with the bound, at 29,000 per second. With six slow validators, 6412435f passed there, because replay checks no signatures.
+
+The cost on equal machines was measured only in the simulator.
+
 ## What failed
 
 - **The limit at the leader alone.** Ingress nodes went on admitting what the last large block had delivered, and three blocks of batches waited. After two blocks, their senders took them for lost and sent them again.
