@@ -36,3 +36,21 @@ No measurement tells full links from busy cores: both delay probes and confirmat
 A real ingress answers with the receipt. The host forwarded it for the rest of the run, and suspended one disseminator after another. The client now asks as the other simulated clients do.
 
 **BBR for the node's own sockets**, instead of the machine's default, gained nothing in one crowded run of `wan/site-failure.toml`: 3.05, 2.73, 3.72 and 2.95 s in its four windows, against 2.92, 2.70, 3.01 and 3.12 s with CUBIC. It was dropped.
+
+## Confirmations can tell wide links from busy cores
+
+Among 640 validators at 14,000 transfers/s, a third of the CPU time was per batch: 0.75 µs per transfer for its signature, 0.7 for its tree, 1.6 for reading and sending, and 1.1 for wake-ups.
+The claim above, that no measurement tells full links from busy cores, holds for typical delays and not for the shortest. Busy cores delay most confirmations, but a narrow link delays all of them.
+So a disseminator scales the size of a batch by the time to its second confirmation from another node, and keeps a decaying maximum of what would take a hundredth of a slot.
+
+| Simulator, 40 validators on three sites | Batches per block, before | After | p99, s, before and after |
+| --- | --- | --- | --- |
+| 14,000/s on 250 Mbit/s | 399 | 240 | 2.23, 2.23 |
+| 12,000/s on 40 Mbit/s | 339 | 345 | 2.27, 2.26 |
+| 5,000/s on 12 Mbit/s | 154 | 154 | 2.61, 2.61 |
+
+On separate machines, 640 validators at 12,000/s went from about 450 to 350 batches per block. With [the schedule of admissions](admission-schedule.md), a transfer fell from 14.8 to 13.5 µs, in one run each.
+The gain is smaller there, probably because the tunnels and crowded cores leave few confirmations within 7 ms.
+
+**Larger batches suffer more from loss.** The first version also grew them under small loads, and `TestSiteFailure/lossy` at 1,000/s went from 2.3 to 2.9 s to 2.2 to 3.1 s in six seeds. Growth now starts at blocks of 1.5 MiB.
+At 14,000/s, with 10% loss at one site and CUBIC, the median of eight seeds is 3.5 s instead of 3.2 s. The worst was 6.2 s instead of 8.2 s.

@@ -167,8 +167,18 @@ func (q *Quota) isBelowLimit(member []byte, limitBytes int) bool {
 	q.wasFull, q.wasCongested = true, q.wasCongested || q.isBehind()
 	// Many members together can hold far more than a limit that has fallen. That must not shut out a small one.
 	hasReserve := q.memberBytes.GetTotal()-q.largestMemberBytes < q.maxBytes+q.maxBytes/smallMemberDivisor
+	floorBytes := q.getFloorBytes()
 	return q.isWithinLimit(member, limitBytes) ||
-		(hasReserve && q.isSmallMember(member, max(limitBytes, q.tuning.ReserveBytes), q.tuning.ReserveBytes/smallMemberDivisor))
+		(hasReserve && q.isSmallMember(member, max(limitBytes, floorBytes), floorBytes/smallMemberDivisor))
+}
+
+// getFloorBytes returns what the node may hold whatever it has delivered. Refused clients try other nodes, so in an
+// overload every node holds that much, and their sum must be a part of a block.
+func (q *Quota) getFloorBytes() int {
+	if budgetBytes := q.network.GetReachedBudgetBytes(); budgetBytes > 0 {
+		return min(q.floorBytes, budgetBytes/2/max(q.validatorCount, 1))
+	}
+	return q.floorBytes
 }
 
 func (q *Quota) getTipAge() time.Duration { return q.ctx.Elapsed() - q.finalizedAt }
@@ -183,7 +193,7 @@ func (q *Quota) getCongestedLimit() int {
 		limitBytes = max(limitBytes, q.sharedBytes)
 	}
 	if budgetBytes := q.network.GetReachedBudgetBytes(); budgetBytes > 0 {
-		limitBytes = max(int(q.blockShare*float64(budgetBytes))*3/2, min(q.floorBytes, budgetBytes/2/max(q.validatorCount, 1)))
+		limitBytes = max(int(q.blockShare*float64(budgetBytes))*3/2, q.getFloorBytes())
 	}
 	return min(limitBytes, q.maxBytes)
 }

@@ -238,14 +238,20 @@ func TestLimitFollowsAReducedBudgetBeforeTheNextBlock(t *testing.T) {
 	}
 }
 
-func TestFloorsOfManyNodesAddUpToHalfOfAReachedBudget(t *testing.T) {
+func TestManyNodesTogetherAdmitAtMostTwoBlocksOfAReachedBudget(t *testing.T) {
 	const validatorCount, budgetBytes = 640, 4_400_000
 	m := newLinkModel()
 	m.quota.network = &fakeNetworkLoad{budgetBytes: budgetBytes}
 	m.quota.adjustLimit(blockLoad{fullBlockBytes: 100 << 20, validatorCount: validatorCount})
 	m.quota.stall = stallAllowance{}
-	if totalBytes := validatorCount * m.quota.getLimitBytes(); totalBytes > budgetBytes/2 {
-		t.Errorf("nodes without a share of the last blocks admit %d bytes in all, expected at most %d", totalBytes, budgetBytes/2)
+	// Refused clients try other nodes, so each node gets the transfers of many members.
+	for index := range 64 * 100 {
+		if member := fmt.Sprint("member", index%64); m.quota.HasCapacity([]byte(member)) {
+			m.quota.addSize(member, 180)
+		}
+	}
+	if totalBytes := validatorCount * m.quota.getSizeBytes(); totalBytes > 2*budgetBytes {
+		t.Errorf("nodes without a share of the last blocks admit %d bytes in all, expected at most %d", totalBytes, 2*budgetBytes)
 	}
 }
 

@@ -80,11 +80,11 @@ func (p *Pool) AreBlocksFull() bool { return p.GetPeakBlockBytes() >= p.Estimate
 
 // GetWindowBytes returns how much of the batches of sender, which is this node, may be unordered.
 // All disseminators together stay near half a block, and none can take another's equal share of that. Every validator
-// receives and verifies what waits, so once leaders stop at their budget, that is the size of the block.
+// receives and verifies what waits, so once leaders stop at their budget, they stay near three quarters of that.
 func (p *Pool) GetWindowBytes(sender types.NodeID) int {
 	totalBytes := p.EstimateFullBlockBytes() / 2
 	if p.IsAtBudget() {
-		totalBytes = min(totalBytes, int(p.history.getUsualBytes(p.tip.Height, p.tuning.FloorBytesPerSlot))/2)
+		totalBytes = min(totalBytes, int(p.history.getUsualBytes(p.tip.Height, p.tuning.FloorBytesPerSlot))*3/4)
 	}
 	freeBytes := totalBytes + p.unorderedBytes[sender]
 	for _, sizeBytes := range p.unorderedBytes {

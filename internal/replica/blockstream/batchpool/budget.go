@@ -34,13 +34,15 @@ func (p *Pool) FitsBudget(budgetBytes, blockBytes, senderBytes int) bool {
 type standingQueue struct {
 	// since is an elapsed time, or zero without such a queue. blockBytes is the size of that block.
 	since, blockBytes atomic.Int64
+	// finalizedBytes is the usual size of a block while history.wasBudgetReached, and otherwise 0.
+	finalizedBytes atomic.Int64
 }
 
-// GetReachedBudgetBytes returns the size at which leaders stop while over half of another such block waits, and otherwise 0.
-// It is safe on any goroutine.
+// GetReachedBudgetBytes returns the size at which leaders stop while over half of another such block waits or
+// WasBudgetReached, and otherwise 0. It is safe on any goroutine.
 func (p *Pool) GetReachedBudgetBytes() int {
 	if since := p.queue.since.Load(); since == 0 || p.ctx.Elapsed()-time.Duration(since) < p.tuning.HeartbeatInterval {
-		return 0
+		return int(p.queue.finalizedBytes.Load())
 	}
 	return int(p.queue.blockBytes.Load())
 }
@@ -54,11 +56,29 @@ func (p *Pool) updateStandingQueue() {
 	}
 }
 
+// recordFinalizedBacklog runs after the tip has released its batches. Those that have arrived while it became
+// final count only beside as many older ones, so that slow finality alone is no backlog.
+func (p *Pool) recordFinalizedBacklog() {
+	olderBytes, slotEnd := 0, p.ctx.Elapsed()-p.ctx.Now().Sub(p.ctx.Genesis.SlotEnd(p.tip.Slot))
+	for _, batch := range p.batches {
+		if batch.state.usesWindow() && batch.arrivedAt <= slotEnd {
+			olderBytes += batch.GetChargedBytes()
+		}
+	}
+	p.history.recordBacklog(p.tip.Height, min(p.GetUnorderedBytes(), 2*olderBytes), p.tuning.FloorBytesPerSlot)
+	var reachedBytes int64
+	if p.history.wasBudgetReached {
+		reachedBytes = int64(p.history.getUsualBytes(p.tip.Height, p.tuning.FloorBytesPerSlot))
+	}
+	p.queue.finalizedBytes.Store(reachedBytes)
+	p.updateStandingQueue()
+}
+
 // WasBudgetReached reports whether the finalized block has left batches waiting, although it had at least the floor.
 func (p *Pool) WasBudgetReached() bool { return p.history.wasBudgetReached }
 
 // IsAtBudget reports whether a new batch is likely to miss the open block, because leaders stop at their budget.
-func (p *Pool) IsAtBudget() bool { return p.WasBudgetReached() || p.GetReachedBudgetBytes() > 0 }
+func (p *Pool) IsAtBudget() bool { return p.GetReachedBudgetBytes() > 0 }
 
 func (h *history) getBlockBytes(height, age uint64) int {
 	count := uint64(len(h.blockBytes))

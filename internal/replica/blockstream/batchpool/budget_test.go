@@ -3,6 +3,7 @@ package batchpool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/schedule"
@@ -58,19 +59,32 @@ func TestLargeBatchesDoNotTakeTheBudgetOfOtherSenders(t *testing.T) {
 	}
 }
 
-func TestDisseminatorsLeaveHalfABlockWaitingOnceTheBudgetIsReached(t *testing.T) {
+func TestDisseminatorsLeaveLessThanABlockWaitingOnceTheBudgetIsReached(t *testing.T) {
 	p := newTestPool()
 	self, other, floorBytes := p.ListDisseminatorsAt(0)[0], p.ListDisseminatorsAt(0)[1], p.tuning.FloorBytesPerSlot
 	p.unorderedBytes[other] = floorBytes / 4
 	if windowBytes := p.GetWindowBytes(self); windowBytes != WindowBytes {
 		t.Errorf("the window has %d bytes below the budget, expected %d", windowBytes, WindowBytes)
 	}
-	p.history.wasBudgetReached = true
-	if windowBytes := p.GetWindowBytes(self); windowBytes != floorBytes/4 {
-		t.Errorf("the window has %d bytes at the budget, expected %d", windowBytes, floorBytes/4)
+	p.queue.finalizedBytes.Store(int64(floorBytes))
+	if windowBytes := p.GetWindowBytes(self); windowBytes != floorBytes/2 {
+		t.Errorf("the window has %d bytes at the budget, expected %d", windowBytes, floorBytes/2)
 	}
 	p.unorderedBytes[other] = floorBytes
-	if windowBytes, expected := p.GetWindowBytes(self), floorBytes/2/schedule.MaxDisseminators; windowBytes != expected {
+	if windowBytes, expected := p.GetWindowBytes(self), floorBytes*3/4/schedule.MaxDisseminators; windowBytes != expected {
 		t.Errorf("the window has %d bytes beside another sender's backlog, expected %d", windowBytes, expected)
+	}
+}
+
+func TestBatchesThatArriveAfterTheSlotAreNoBacklog(t *testing.T) {
+	for arrivalDelay, expected := range map[time.Duration]bool{-time.Millisecond: true, time.Millisecond: false} {
+		p := newTestPool()
+		batch := newTestBatch(p.ListDisseminatorsAt(0)[0])
+		batch.Bytes = make([]byte, p.tuning.FloorBytesPerSlot/2)
+		p.addBatch(batch).arrivedAt = p.ctx.Elapsed() + p.ctx.Genesis.SlotEnd(p.tip.Slot).Sub(p.ctx.Now()) + arrivalDelay
+		p.history.recordBlock(0, p.tuning.FloorBytesPerSlot)
+		if p.recordFinalizedBacklog(); p.IsAtBudget() != expected {
+			t.Errorf("IsAtBudget is %t for a batch that arrives %v after the slot, expected %t", !expected, arrivalDelay, expected)
+		}
 	}
 }

@@ -310,8 +310,7 @@ func (p *Pool) HandleFinalized(finalized *ledger.Finalized) {
 	maps.DeleteFunc(p.finalHeights, func(_ broadcast.Key, height uint64) bool { return height+lifetimeBlocks < p.tip.Height })
 	maps.DeleteFunc(p.disseminators, func(term schedule.Term, _ []types.NodeID) bool { return term+1 < schedule.FindTerm(p.tip.Height) })
 	p.verification.deferred = slices.DeleteFunc(p.verification.deferred, func(batch *PooledBatch) bool { return !batch.IsPending() })
-	p.history.recordBacklog(p.tip.Height, p.GetUnorderedBytes(), p.tuning.FloorBytesPerSlot)
-	p.updateStandingQueue()
+	p.recordFinalizedBacklog()
 	p.queueDeferredBatches()
 	p.notifier.RunSoon()
 }
