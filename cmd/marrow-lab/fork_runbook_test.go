@@ -282,9 +282,9 @@ func checkRepayments(t *testing.T, memberCount int) {
 
 // checkCursors requires that watch resumes from a cursor of the successor, and from none of the predecessor.
 func checkCursors(t *testing.T) {
-	const watch = "marrow watch member0/* --json --timeout 2s --cursor "
+	const watch = "marrow watch member0/* --json --cursor "
 	cursor := regexp.MustCompile(`"cursor": ?"(.*?)"`).FindSubmatch(runProgram(t, 0, "marrow statement member0/* --json"))[1]
-	runProgram(t, 0, watch+string(cursor))
-	runProgram(t, app.ExitFailure, watch+"5:0")
-	runProgram(t, app.ExitFailure, watch+"5")
+	runProgram(t, 0, watch+string(cursor)+" --timeout 8s")
+	runProgram(t, app.ExitFailure, watch+"5:0 --timeout 1m")
+	runProgram(t, app.ExitFailure, watch+"5 --timeout 1m")
 }

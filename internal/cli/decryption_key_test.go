@@ -74,8 +74,8 @@ func TestDecryptionKeyReadsThePaymentsOfItsTimeAndCannotSpend(t *testing.T) {
 	f.requireInvoices("234", second+","+first)
 	f.requireInvoices("12345", nextOwner)
 	f.requireOutput(app.ExitSuccess, "receipt member-0 invoice-4 --key "+payerKey, formatUETR(4))
-	f.requireOutput(app.ExitSuccess, "watch member-1/0 --timeout 1s --key "+second, "RmtInf/Ustrd: Invoice 4")
-	f.requireOutput(app.ExitSuccess, "watch member-1/0 --timeout 1s --json --key "+second, `"RmtInf/Ustrd":"Invoice 4"`)
+	f.runUntilTimeout(app.ExitSuccess, "watch member-1/0 --key "+second, "RmtInf/Ustrd: Invoice 4", 1)
+	f.runUntilTimeout(app.ExitSuccess, "watch member-1/0 --json --key "+second, `"RmtInf/Ustrd":"Invoice 4"`, 1)
 
 	f.requireOutput(app.ExitUsage, "transfer --to member-0 --amount 1 --key "+second, "cannot sign")
 	f.requireOutput(app.ExitFailure, "member keys --key "+nextOwner+" --add-payment-key "+second, "key scheme")

@@ -127,7 +127,7 @@ func TestHaltedNodeWithoutAReportServesEarlierReceipts(t *testing.T) {
 	f := newReportingFixture(t)
 	f.settleAt(f.network.Now(), "first")
 	f.node.HaltOnFork(2)
-	f.requireOutput(app.ExitSuccess, "receipt member-0 first --timeout 10s", "Receipt verified")
+	f.requireOutput(app.ExitSuccess, "receipt member-0 first", "Receipt verified")
 }
 
 func TestRemovedKeyNeverDeniesASettledFile(t *testing.T) {

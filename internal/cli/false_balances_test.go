@@ -291,7 +291,7 @@ func TestStatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 	f.advanceBeyondProofs()
 	f.requireOutput(app.ExitFailure, "statement member-1/* --to "+app.FormatTime(f.network.Genesis.SlotEnd(2)), "but the proven count is 2")
 	f.replaceParameter("/v1/stream/events", "cursor", "1")
-	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 20s", "but the proven count is 2")
+	f.requireOutput(app.ExitFailure, "watch member-1/0 --timeout 2m", "but the proven count is 2")
 }
 
 func TestStatementCannotCloseBeforeTheNodesOwnProof(t *testing.T) {
@@ -353,7 +353,7 @@ func TestVersion3StatementWithoutEntriesThatCancelOutFails(t *testing.T) {
 
 // watchCommandsByStream has the command that reads each stream.
 var watchCommandsByStream = map[string]string{
-	"entries": "watch member-1/0 --timeout 20s --notices=false", "events": "watch member-1/0 --timeout 20s",
+	"entries": "watch member-1/0 --timeout 2m --notices=false", "events": "watch member-1/0 --timeout 2m",
 }
 
 func TestWatchWithAnOmittedEntryFails(t *testing.T) {

@@ -86,7 +86,7 @@ func TestRefusalWithoutACurrentBlockIsUnknown(t *testing.T) {
 	transfer := "transfer --json --to missing --amount 1" + keyFlag
 	f.requireOutput(app.ExitUnknownOutcome, transfer+" --id a --timeout 3s", `"status": "unknown"`)
 	// No earlier run can have paid a generated ID.
-	f.requireOutput(app.ExitFailure, transfer+" --timeout 3s", `"status": "refused"`)
+	f.runUntilTimeout(app.ExitFailure, transfer, `"status": "refused"`, 1)
 }
 
 func TestRemovedKeyDeniesNoSettledReturnOrRepeat(t *testing.T) {
@@ -125,8 +125,8 @@ func TestStaleEntriesVerifyBelowTheSavedCheckpoint(t *testing.T) {
 	checkpoint := testnet.Must(app.ReadUserCheckpoint(network.Genesis))
 	apitest.AssertEqual(t, "saved era", checkpoint.Era, 1)
 
-	lagging.requireOutput(app.ExitSuccess, "statement member-1/3 --stale --timeout 20s", "invoice-1")
-	lagging.requireOutput(app.ExitSuccess, "watch member-1/3 --stale --timeout 2s", "invoice-1")
+	lagging.requireOutput(app.ExitSuccess, "statement member-1/3 --stale", "invoice-1")
+	lagging.runUntilTimeout(app.ExitSuccess, "watch member-1/3 --stale", "invoice-1", 1)
 	// An outcome or an explicit checkpoint never relies on the earlier validators.
 	lagging.runCommand(app.ExitUnknownOutcome, "receipt member-0 invoice-1 --stale --timeout 1s")
 	checkpointFlag := " --checkpoint " + f.writeFile(testnet.Must(json.Marshal(checkpoint)))

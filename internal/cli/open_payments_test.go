@@ -144,7 +144,7 @@ func TestQueueSettlesByPriorityAndEndsByCancellationOrTimeout(t *testing.T) {
 	apitest.AssertEqual(t, "the queue", f.listIDs("queue member-0/0"), "canceled high low")
 	apitest.AssertEqual(t, "the start of the queue", f.listIDs("queue member-1/0 --incoming --limit 2"), "canceled high")
 	f.requireOutput(app.ExitSuccess, "queue member-0/0 --csv", "member-0/0,member-1/0,"+unfundedAmount+",9,")
-	f.requireOutput(app.ExitOpenPayment, "receipt member-0 low --wait --timeout 1s", "queued at height")
+	f.runUntilTimeout(app.ExitOpenPayment, "receipt member-0 low --wait", "queued at height", 1)
 	f.runCommand(app.ExitSuccess, "cancel canceled"+f.payerFlag)
 	f.requireOutput(app.ExitSuccess, "cancel member-0 canceled --json"+f.payerFlag, `"repeated": true`)
 	f.fundPayer()
@@ -177,7 +177,7 @@ func TestWaitEndsWithTheFinalOutcome(t *testing.T) {
 			f := newOpenPaymentFixture(t)
 			commandLine := formatCommand(f)
 			f.runBeforeRequest(isWaitForFinalOutcomes, func(other *reportingFixture) { (&openPaymentFixture{reportingFixture: other}).fundPayer() })
-			f.runCommand(app.ExitSuccess, commandLine+" --wait --timeout 30s")
+			f.runCommand(app.ExitSuccess, commandLine+" --wait --timeout 2m")
 			f.requirePaidAmount(1_500_000_00)
 		})
 	}
@@ -412,7 +412,7 @@ func TestRowWithTheSecondaryIDOfAnEndedHoldIsAConflict(t *testing.T) {
 	f.runBeforeRequest(isWaitForFinalOutcomes, func(other *reportingFixture) {
 		other.runCommand(app.ExitSuccess, "accept member-0 secondary"+f.payeeFlag)
 	})
-	f.requireOutput(app.ExitSuccess, "receipt member-0 secondary --wait --timeout 30s", "settled at height")
+	f.requireOutput(app.ExitSuccess, "receipt member-0 secondary --wait --timeout 2m", "settled at height")
 	f.requireOutput(app.ExitFailure, "pay "+f.writeFile(formatRow("secondary", ""))+f.payFlags, "id_conflict")
 	f.requireOutput(app.ExitFailure, "transfer --id secondary --to member-1 --amount 900"+f.payerFlag, "id_conflict")
 }
@@ -421,12 +421,12 @@ func TestWatchShowsAHoldOnlyAsANotice(t *testing.T) {
 	f := newOpenPaymentFixture(t)
 	f.openPayment("order", "--amount 10 --hold 10m")
 	f.runCommand(app.ExitSuccess, "accept member-0 order"+f.payeeFlag)
-	const command = "watch member-1/* --timeout 1s"
+	const command = "watch member-1/*"
 	for _, test := range []struct {
 		flags, text   string
 		expectedCount int
 	}{{"", "(+10.00)", 1}, {"", "order", 2}, {" --json", `"order"`, 1}, {" --json --notices", `"status":"reserved"`, 1}} {
-		output := f.runCommand(app.ExitSuccess, command+test.flags)
+		output := f.runUntilTimeout(app.ExitSuccess, command+test.flags, test.text, test.expectedCount)
 		apitest.AssertEqual(t, "count of "+test.text+" in "+output, strings.Count(output, test.text), test.expectedCount)
 	}
 }

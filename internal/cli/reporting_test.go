@@ -65,6 +65,31 @@ func (f *reportingFixture) newApp(stdout io.Writer) *app.App {
 // runCommand returns the standard output of commandLine, followed by its error.
 func (f *reportingFixture) runCommand(expectedCode int, commandLine string) string {
 	f.Helper()
+	code, output := f.executeCommand(commandLine)
+	if code != expectedCode {
+		f.Fatalf("%s: exit code is %d, expected %d\n%s", commandLine, code, expectedCode, output)
+	}
+	return output
+}
+
+// runUntilTimeout is runCommand for a command that changes nothing, and that only its --timeout ends. While the timeout
+// comes before minCount copies of expectedText, it repeats the command with a longer one.
+func (f *reportingFixture) runUntilTimeout(expectedCode int, commandLine, expectedText string, minCount int) string {
+	f.Helper()
+	for timeout := 2 * time.Second; ; timeout *= 4 {
+		code, output := f.executeCommand(commandLine + " --timeout " + timeout.String())
+		isIncomplete := strings.Count(output, expectedText) < minCount
+		if code == expectedCode && !isIncomplete {
+			return output
+		}
+		if timeout > time.Minute || !isIncomplete || (code != expectedCode && !strings.Contains(output, "timed out after")) {
+			f.Fatalf("%s: exit code is %d, expected %d and %d of %q\n%s", commandLine, code, expectedCode, minCount, expectedText, output)
+		}
+	}
+}
+
+// executeCommand is runCommand for any exit code.
+func (f *reportingFixture) executeCommand(commandLine string) (exitCode int, _ string) {
 	var output bytes.Buffer
 	a, root := &app.App{Printer: app.Printer{Stdout: &output, Stderr: io.Discard}}, &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	a.AddCommonFlags(root.PersistentFlags())
@@ -73,15 +98,10 @@ func (f *reportingFixture) runCommand(expectedCode int, commandLine string) stri
 		paycmd.NewReturnCommand(a), paycmd.NewAcceptCommand(a), paycmd.NewRejectCommand(a), paycmd.NewCancelCommand(a),
 		querycmd.NewHoldsCommand(a), querycmd.NewQueueCommand(a))
 	root.SetArgs(append(strings.Fields(commandLine), "--node", f.node.URL, "--genesis", f.writeGenesisFile()))
-	code := app.ExitSuccess
 	if err := root.ExecuteContext(f.Context()); err != nil {
-		code = app.GetExitCode(err)
-		output.WriteString(err.Error())
+		return app.GetExitCode(err), output.String() + err.Error()
 	}
-	if code != expectedCode {
-		f.Fatalf("%s: exit code is %d, expected %d\n%s", commandLine, code, expectedCode, &output)
-	}
-	return output.String()
+	return app.ExitSuccess, output.String()
 }
 
 func (f *reportingFixture) requireOutput(expectedCode int, commandLine, expectedText string) {
@@ -133,7 +153,7 @@ func TestWildcardCoversEveryAccountOfAMember(t *testing.T) {
 	f.node.Server.ServeHTTP(response, httptest.NewRequest(http.MethodGet, f.node.URL+"/v1/members/member-0/statement?format=csv", nil))
 	apitest.AssertEqual(t, "the API's CSV", response.Body.String(), f.runCommand(app.ExitSuccess, "statement member-0/* --csv"))
 	apitest.AssertEqual(t, "buffering by nginx", response.Header().Get("X-Accel-Buffering"), "no")
-	apitest.AssertEqual(t, "watched entries", strings.Count(f.runCommand(app.ExitSuccess, "watch member-0/* --json --timeout 2s"), "\n"), 4)
+	apitest.AssertEqual(t, "watched entries", strings.Count(f.runUntilTimeout(app.ExitSuccess, "watch member-0/* --json", "\n", 4), "\n"), 4)
 }
 
 func TestDailyStatementsReconcileAcrossDaylightSavingChanges(t *testing.T) {

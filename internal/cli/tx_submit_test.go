@@ -38,7 +38,7 @@ func TestPartlyPaidSignedFileBlocksNoOtherFile(t *testing.T) {
 				"\n1002,member-1,900.00\n1003,member-1,1.00\n")), flags)
 			expectedRemedies := map[string]string{"repeat": "sign the others again with the same IDs", "conflict": "correct the IDs"}
 			f.requireOutput(app.ExitUnknownOutcome, "submit "+path, expectedRemedies[name])
-			f.runCommand(app.ExitSuccess, "submit --timeout 10s "+f.signFile(f.writeFile(formatRow("1002", "")), flags))
+			f.runCommand(app.ExitSuccess, "submit --timeout 1m "+f.signFile(f.writeFile(formatRow("1002", "")), flags))
 			f.network.FinalizeBlockAfter(10*time.Minute, nil)
 			f.requireOutput(app.ExitFailure, "submit "+path, "expired")
 			f.requirePaidAmount(2 * 900_00)

@@ -20,7 +20,7 @@ func TestHoldsEndOnce(t *testing.T) {
 		return fmt.Sprintf(`{"id": %q, "to": "member1", "amount": "10", "hold": %q}`, id, duration)
 	}
 	payee.postAction("member0/a/accept", "").requireAnswer(http.StatusNotFound, "no final block")
-	payer.postPayment(formatHold("a", "1m")).requireStatus(types.StatusReserved)
+	payer.postPayment(formatHold("a", "1h")).requireStatus(types.StatusReserved)
 	payer.requireBalance("member0/1", "100000000.00", "10.00")
 	for _, hub := range []*testHub{payer, outsider} {
 		hub.postAction("member0/a/accept", "").requireAnswer(http.StatusBadRequest, "only the payee")
@@ -32,19 +32,19 @@ func TestHoldsEndOnce(t *testing.T) {
 		payee.postAction("member0/a/accept", "").requireStatus(types.StatusSettled)
 	}
 	payee.postAction("member0/a/reject", `{"reason": "AC04"}`).requireAnswer(http.StatusConflict, "wrong_status", `"status":"settled"`)
-	payer.postPayment(formatHold("a", "2m")).requireStatus(types.StatusSettled)
+	payer.postPayment(formatHold("a", "2h")).requireStatus(types.StatusSettled)
 
-	payer.postPayment(formatHold("b", "1m")).requireStatus(types.StatusReserved)
+	payer.postPayment(formatHold("b", "1h")).requireStatus(types.StatusReserved)
 	payee.postAction("member0/b/reject", "").requireAnswer(http.StatusBadRequest, "field reason")
 	payee.postAction("member0/b/reject", `{"reason": "AC04"}`).requireAnswer(http.StatusOK, `"status":"rejected"`, `"reason_code":"AC04"`)
 	payee.postAction("member0/b/accept", "").requireAnswer(http.StatusConflict, `"status":"rejected"`)
 
-	payer.sendRequest(http.MethodPost, "/v1/payments?wait=final", formatHold("c", "2s")).requireStatus(types.StatusTimedOut)
+	payer.sendRequest(http.MethodPost, "/v1/payments?wait=final", formatHold("c", "12s")).requireStatus(types.StatusTimedOut)
 	payee.postAction("member0/c/accept", "").requireAnswer(http.StatusConflict, `"status":"timed_out"`)
 
 	// A command has used the first ID of the acceptance before the hold existed.
 	testnet.Must(n.newClient(n.Nodes[0].API).AcceptHold(t.Context(), n.keys[1], "member1", "member0", "d"))
-	payer.postPayment(formatHold("d", "1m")).requireStatus(types.StatusReserved)
+	payer.postPayment(formatHold("d", "1h")).requireStatus(types.StatusReserved)
 	payee.postAction("member0/d/accept", "").requireStatus(types.StatusSettled)
 
 	payer.requireBalance("member0/1", "99999980.00", "0.00")

@@ -15,8 +15,8 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
+// It is not parallel, because its many networks would starve the validators of the other tests.
 func TestNegativeAnswerOfARouteNeedsACurrentBlock(t *testing.T) {
-	t.Parallel()
 	const payer, payee, settled, reason = 0, 1, `"status":"settled"`, `{"reason": "FRAD"}`
 	quote := func(id string) string {
 		return "<OrgnlEndToEndId>" + id + "</OrgnlEndToEndId>" + formatClearingMember("MRW", "member-0")

@@ -236,7 +236,7 @@ func (h *testHub) requireBalance(account, expected, expectedReserved string) {
 // readEvents reads the inbox from cursor on, until it has count events. It fails if a further one is ready.
 func (h *testHub) readEvents(cursor, parameters string, count int) (events []InboxEvent, nextCursor string) {
 	h.Helper()
-	for wait := "20s"; wait != "0s"; {
+	for wait := "60s"; wait != "0s"; {
 		if len(events) >= count {
 			wait = "0s"
 		}

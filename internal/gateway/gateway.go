@@ -37,8 +37,8 @@ const (
 	DefaultInstantTimeout = 7 * time.Second
 	// readInterval is shorter than a node's, because the two add up.
 	readInterval = 4 * time.Millisecond
-	// drainTimeout is how long a shutdown waits for the requests that have sent something.
-	drainTimeout = 8 * time.Second
+	// defaultDrainTimeout is the default of Config.DrainTimeout.
+	defaultDrainTimeout = 8 * time.Second
 )
 
 // Config holds what a gateway needs. Client, Genesis, Key, Logger, and Token or TLS.ClientCAs are required.
@@ -59,6 +59,8 @@ type Config struct {
 	Timeout time.Duration
 	// InstantTimeout is the time from the AccptncDtTm of an instant payment to the deadline of its hold.
 	InstantTimeout time.Duration
+	// DrainTimeout is how long a shutdown waits for the requests that have sent something.
+	DrainTimeout time.Duration
 
 	// ConfirmsNewMessages states that no release before protocol version 5 has paid a message that was created since.
 	ConfirmsNewMessages bool
@@ -120,7 +122,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		return nil, errors.New("the metrics token equals the client token, which can spend: generate another one")
 	}
 	config.Timeout, config.InstantTimeout = cmp.Or(config.Timeout, DefaultTimeout), cmp.Or(config.InstantTimeout, DefaultInstantTimeout)
-	config.TimeZone = cmp.Or(config.TimeZone, time.UTC)
+	config.TimeZone, config.DrainTimeout = cmp.Or(config.TimeZone, time.UTC), cmp.Or(config.DrainTimeout, defaultDrainTimeout)
 	g := &Gateway{config: config, signer: newMonitoredSigner(config.Key, config.Logger)}
 	g.getForkClient, g.counts = sync.OnceValue(config.Client.AcceptDisputes), newCountProver(config.Timeout)
 	g.cursorSuffix = apitypes.FormatCursorSuffix(config.Genesis)
@@ -162,7 +164,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 func (g *Gateway) GetMember() string { return g.member }
 
 // Serve serves listener until ctx ends, and closes it. It then refuses new payments, and gives
-// those that it has sent up to drainTimeout for their outcomes. It is called once.
+// those that it has sent up to Config.DrainTimeout for their outcomes. It is called once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -172,7 +174,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	background.Go(func() { g.signer.probeToken(g.lifetime) })
 	defer context.AfterFunc(ctx, func() {
 		g.isDraining.Store(true)
-		defer time.AfterFunc(drainTimeout, g.endLifetime).Stop()
+		defer time.AfterFunc(g.config.DrainTimeout, g.endLifetime).Stop()
 		g.draining.Lock()
 		g.endLifetime()
 	})()

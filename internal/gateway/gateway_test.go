@@ -121,6 +121,7 @@ func TestShutdownAnswersTheSentPayments(t *testing.T) {
 	signing, resumed, stopped := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	reportSigning := sync.OnceFunc(func() { close(signing) })
 	hub := n.startGateway(0, func(config *Config) {
+		config.Timeout, config.DrainTimeout = 3*time.Minute, 3*time.Minute
 		config.Key = controlledSigner{config.Key, func(message []byte) error {
 			if !bytes.Equal(message, probeMessage) {
 				reportSigning()
@@ -137,11 +138,12 @@ func TestShutdownAnswersTheSentPayments(t *testing.T) {
 		hub.stopGateway()
 	}()
 	nodetest.WaitUntil(t, func(context.Context) error {
-		if hub.getPath("/readyz").status == http.StatusOK {
-			return errors.New("the gateway is still ready")
+		if !hub.gateway.isDraining.Load() {
+			return errors.New("the shutdown has not started")
 		}
 		return nil
 	})
+	hub.getPath("/readyz").requireAnswer(http.StatusServiceUnavailable, "shutting down")
 	hub.postPayment(`{"id": "b", "to": "member1", "amount": "1"}`).requireAnswer(http.StatusServiceUnavailable, "shutting down")
 	close(resumed)
 	(<-answer).requireStatus(types.StatusSettled)

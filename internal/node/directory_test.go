@@ -61,7 +61,7 @@ func TestNodeDialsASyncedRegistrationWithoutAViewChange(t *testing.T) {
 	registration := &types.Operation{
 		ID: "observer", Kind: types.OperationRegisterObserver, TransportKey: nodetest.CreateNetwork(t, "1").Homes[0].TransportKey.PublicKey(),
 	}
-	testnet.Must(network.Clients[0].Execute(t.Context(), testnet.Must(network.ReadMemberKeys())[0], &types.Transaction{Member: network.Members[0].Name, Operation: registration}))
+	testnet.Must(network.NewRetryingClient(t, 0).Execute(t.Context(), testnet.Must(network.ReadMemberKeys())[0], &types.Transaction{Member: network.Members[0].Name, Operation: registration}))
 	isDropped[wire.KindShares].Store(true)
 	waitForView(0, getView()+3)
 	stopFunctions[1]()

@@ -88,16 +88,16 @@ func TestOpenPaymentsOutlastPruningARestartAndAnErasedDisk(t *testing.T) {
 		}
 		return nil
 	})
-	timeout := apitest.NewContext(t, 2*time.Minute)
-	testnet.Must(n.Clients[0].AcceptHold(timeout, keys[1], "member1", "member0", "a"))
+	timeout, payee := apitest.NewContext(t, 4*time.Minute), n.NewRetryingClient(t, 0)
+	testnet.Must(payee.AcceptHold(timeout, keys[1], "member1", "member0", "a"))
 	restartNode("")
 	n.checkOpenPayments(1, []types.Status{"settled", "reserved", "reserved"}, []string{"b", "c"}, []string{"a", "b", "c", "a"})
 
 	restartNode(n.Homes[1].DataDirectory())
-	testnet.Must(n.Clients[0].RejectHold(timeout, keys[1], "member1", "member0", "b", types.ReasonCode{'A'}))
+	testnet.Must(payee.RejectHold(timeout, keys[1], "member1", "member0", "b", types.ReasonCode{'A'}))
 	for nodeIndex := range n.Clients {
 		n.checkOpenPayments(nodeIndex, []types.Status{"settled", "rejected", "reserved"}, []string{"c"}, []string{"a", "b", "c", "a", "b"})
 	}
-	final := testnet.Must(n.Clients[1].WaitForFinalReceipt(timeout, outcomes[0].Receipt()))
+	final := testnet.Must(n.NewRetryingClient(t, 1).WaitForFinalReceipt(timeout, outcomes[0].Receipt()))
 	apitest.AssertEqual(t, "IsPaid", final.IsPaid(), true)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"marlowe.example/marrow/internal/storage/history"
 	"marlowe.example/marrow/types"
@@ -42,7 +43,7 @@ func TestHungArchiveDelaysOnlyTheSubmissionThatNeedsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		index := hungArchive{release: make(chan struct{})}
 		defer close(index.release)
-		in := &Ingress{config: Config{History: index}, queue: newAdmissionQueue()}
+		in := &Ingress{config: Config{History: index}, queue: newAdmissionQueue(time.Minute)}
 		var submissions group
 		for _, digest := range []types.IDDigest{{1}, archivedID, {2}} {
 			s := &submission{transactions: make([]transaction, 1), admitted: make(chan error, 1)}

@@ -6,6 +6,7 @@
 package ingress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -91,6 +92,8 @@ type Config struct {
 	Now     func() time.Time
 	// CapacityFactor multiplies the limits on pending transfers. 0 means 1.
 	CapacityFactor int
+	// After MaxQueueDelay a queued submission is refused, so that its client tries another node. 0 means a second.
+	MaxQueueDelay time.Duration
 	// GetAdmissionDelay, unless nil, is mempool.AdmissionSchedule.GetDelay.
 	GetAdmissionDelay func() time.Duration
 	Keeperless        KeeperlessMembers
@@ -119,7 +122,7 @@ func New(config Config) *Ingress {
 	finalityProofs, _ := lru.New[uint64, []byte](maxCachedFinalityProofs) // Only a size below 1 fails.
 	in := &Ingress{
 		config: config, genesisHash: genesisHash, signingPrefix: types.BuildSigningPrefix(genesisHash),
-		queue:          newAdmissionQueue(),
+		queue:          newAdmissionQueue(cmp.Or(config.MaxQueueDelay, defaultMaxQueueDelay)),
 		finalized:      make(chan *ledger.Finalized, maxQueuedBlocks),
 		finalityProofs: finalityProofs,
 	}

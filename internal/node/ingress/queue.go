@@ -14,8 +14,8 @@ import (
 const (
 	// maxQueuedItems bounds the transfers that wait for admission or are being admitted.
 	maxQueuedItems = 1 << 17
-	// After maxQueueDelay a submission is refused, so that its client tries another node.
-	maxQueueDelay = time.Second
+	// defaultMaxQueueDelay is the default of Config.MaxQueueDelay.
+	defaultMaxQueueDelay = time.Second
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
 	maxGroupItems = 4096
 	// groupInterval separates the starts of groups unless they are full. A group shares one signature batch, ID check
@@ -39,6 +39,7 @@ var errQueueFull = apitypes.NewProblem(apitypes.CodeOverloaded, "the node's admi
 
 // admissionQueue holds the submissions that wait for a worker, and serves their members in turn.
 type admissionQueue struct {
+	maxDelay    time.Duration
 	mutex       sync.Mutex
 	submissions fairqueue.Queue[string, *submission]
 	itemCounts  fairshare.Counter
@@ -50,8 +51,8 @@ type admissionQueue struct {
 	urgent chan struct{}
 }
 
-func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{wakeup: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+func newAdmissionQueue(maxDelay time.Duration) *admissionQueue {
+	return &admissionQueue{maxDelay: maxDelay, wakeup: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 }
 
 // sendSignal adds an element to a buffered channel unless it is full.
@@ -111,7 +112,7 @@ func (q *admissionQueue) popGroup() (submissions group, hasMore bool) {
 	default:
 	}
 	for itemCount, now := 0, time.Now(); itemCount < maxGroupItems && q.submissions.Len() > 0; {
-		if _, s := q.submissions.Pop(); now.Sub(s.queuedAt) > maxQueueDelay {
+		if _, s := q.submissions.Pop(); now.Sub(s.queuedAt) > q.maxDelay {
 			q.finishLocked(s, errQueueFull)
 		} else {
 			submissions, itemCount = append(submissions, s), itemCount+s.getWeight()

@@ -16,7 +16,7 @@ func newQueuedSubmission(member string, itemCount int) *submission {
 }
 
 func TestFloodingMemberNeitherDisplacesNorDelaysOthers(t *testing.T) {
-	queue := newAdmissionQueue()
+	queue := newAdmissionQueue(time.Minute)
 	for queue.push(newQueuedSubmission("flood", maxGroupItems)) == nil {
 	}
 	small := newQueuedSubmission("acme", 1)
@@ -31,11 +31,11 @@ func TestFloodingMemberNeitherDisplacesNorDelaysOthers(t *testing.T) {
 }
 
 func TestQueuedSubmissionFailsAfterItsDelayOrAtShutdown(t *testing.T) {
-	queue, late, last := newAdmissionQueue(), newQueuedSubmission("acme", 1), newQueuedSubmission("acme", 1)
+	queue, late, last := newAdmissionQueue(time.Minute), newQueuedSubmission("acme", 1), newQueuedSubmission("acme", 1)
 	if err := queue.push(late); err != nil {
 		t.Fatal(err)
 	}
-	late.queuedAt = time.Now().Add(-2 * maxQueueDelay)
+	late.queuedAt = time.Now().Add(-2 * queue.maxDelay)
 	if submissions, _ := queue.popGroup(); len(submissions) > 0 || !errors.Is(<-late.admitted, errQueueFull) {
 		t.Error("a late submission was not refused")
 	}
@@ -74,7 +74,7 @@ func TestOnlySubmissionsThatWaitForFinalityFollowTheSchedule(t *testing.T) {
 		"full group": {MinScheduledWaiters, maxGroupItems, true, groupInterval},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			in := &Ingress{queue: newAdmissionQueue(), pending: newPendingTable(apitypes.AtBlock{}, 1)}
+			in := &Ingress{queue: newAdmissionQueue(time.Minute), pending: newPendingTable(apitypes.AtBlock{}, 1)}
 			in.config.GetAdmissionDelay = func() time.Duration { return admissionDelay }
 			in.waitingCount.Store(int64(test.waitingCount))
 			queued, start := newQueuedSubmission("acme", test.itemCount), time.Now()

@@ -46,6 +46,15 @@ func LoadNetwork(t *testing.T, network *devnet.Network) *Network {
 	return n
 }
 
+// NewRetryingClient returns a client of the node at index. Unlike those of Clients, it repeats a request until its context ends.
+func (n *Network) NewRetryingClient(t *testing.T, index int) *client.Client {
+	config := testnet.Must(n.BuildClientConfig())
+	config.URLs = []string{n.Nodes[index].API}
+	c := testnet.Must(client.New(config))
+	t.Cleanup(c.Close)
+	return c
+}
+
 // StartNode runs the node at index until ctx or the test ends. The result waits
 // for the error of node.Run.
 func (n *Network) StartNode(ctx context.Context, t *testing.T, index int, options node.Options) (waitForExit func() error) {

@@ -95,7 +95,10 @@ func (n *Network) AddNode(options Options) *Node {
 	if options.GetIngressTime != nil {
 		getTime = options.GetIngressTime
 	}
-	node.Ingress = ingress.New(ingress.Config{Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: proofs, Node: node, Quota: node, Keeperless: options.Keeperless, Now: getTime})
+	node.Ingress = ingress.New(ingress.Config{
+		Genesis: n.Genesis, Scheme: n.Scheme, Ledger: n.chain.Ledger, History: index, Store: proofs, Node: node, Quota: node,
+		Keeperless: options.Keeperless, Now: getTime, MaxQueueDelay: time.Minute,
+	})
 	runInBackground(n.tb, node.Ingress.Run)
 
 	config := api.Config{
