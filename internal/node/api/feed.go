@@ -24,7 +24,7 @@ const (
 	feedChunkBytes = 120 << 10
 	// maxFeedChunks bounds the shared chunks to about 32 MiB.
 	maxFeedChunks = 256
-	// Subscribers within sharedFeedBlocks of the tip share their chunks, and wait for no worker.
+	// Subscribers within sharedFeedBlocks of the tip share their chunks, which are live reads.
 	sharedFeedBlocks = 4
 	// feedWritersPerCore keeps a block's receipts from queueing behind hundreds of runnable
 	// subscribers. A write that outlasts feedWriteLease is waiting for the network.
@@ -37,8 +37,10 @@ type feedRange struct {
 	selection history.Selection
 	// hasOnlyIncomingHolds narrows selection to the notices of holds that its accounts receive.
 	hasOnlyIncomingHolds bool
-	from                 history.Position
-	lastHeight           uint64
+	// payer, unless empty, selects the final outcomes of its payments instead of entries.
+	payer      string
+	from       history.Position
+	lastHeight uint64
 	// disputedHeight keeps a chunk that was encoded before a fork from later subscribers.
 	disputedHeight uint64
 }
@@ -87,16 +89,25 @@ func (s *feedServer) streamFeed(stream *eventStream, input *entryStreamInput, fe
 	from, cursorErr := s.parseEntryCursor(cmp.Or(input.LastEventID, input.Cursor))
 	err := cmp.Or(cursorErr, s.describeSelectorError(selectorErr, from))
 	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: math.MaxUint64})
+	if err != nil {
+		return err
+	}
+	feed.from = from
+	return s.followFeed(stream, feed)
+}
+
+// followFeed writes the events of feed from its first position on, until that fails. The stream's buffer must be empty.
+func (s *feedServer) followFeed(stream *eventStream, feed feedRange) (err error) {
 	for isFirst := true; err == nil; isFirst = false {
 		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
-		if tipHeight := s.config.History.Coverage().Height; from.Height <= tipHeight || (isFirst && from == history.Position{Height: tipHeight + 1}) {
+		if tipHeight := s.config.History.Coverage().Height; feed.from.Height <= tipHeight || (isFirst && feed.from == history.Position{Height: tipHeight + 1}) {
 			var chunk feedChunk
-			feed.from, feed.lastHeight, feed.disputedHeight = from, tipHeight, s.config.Node.GetStatus().DisputedHeight
+			feed.lastHeight, feed.disputedHeight = tipHeight, s.config.Node.GetStatus().DisputedHeight
 			if chunk, err = s.readFeedChunk(stream.ctx, feed); err == nil {
-				from, err = chunk.next, s.writeFeedChunk(stream, chunk)
+				feed.from, err = chunk.next, s.writeFeedChunk(stream, chunk)
 			}
 		} else {
-			err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, from.Height) })
+			err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, feed.from.Height) })
 		}
 	}
 	return err
@@ -121,7 +132,7 @@ func (s *feedServer) writeFeedChunk(stream *eventStream, chunk feedChunk) error 
 	if err := s.writers.Acquire(stream.ctx, 1); err != nil {
 		return err
 	}
-	defer startLease(func() { s.writers.Release(1) }, feedWriteLease)()
+	defer startLease(func() { s.writers.Release(1) }, feedWriteLease, nil)()
 	return stream.writeEvents(chunk.events)
 }
 
@@ -140,16 +151,12 @@ func (s *feedServer) readFeedChunk(ctx context.Context, entries feedRange) (feed
 		return feedChunk{}, err
 	}
 	if entries.from.Height+sharedFeedBlocks <= entries.lastHeight {
-		release, err := s.acquireWorker(ctx)
-		if err != nil {
-			return feedChunk{}, err
-		}
-		defer release()
-		return s.encodeFeedChunk(entries)
+		return s.encodeFeedChunk(ctx, bulkRead, entries)
 	}
 	s.config.Yield()
 	entries.lastHeight = min(entries.lastHeight, entries.from.Height)
-	encode := sync.OnceValues(func() (feedChunk, error) { return s.encodeFeedChunk(entries) })
+	// The other subscribers need the chunk even if the first one leaves.
+	encode := sync.OnceValues(func() (feedChunk, error) { return s.encodeFeedChunk(context.WithoutCancel(ctx), liveRead, entries) })
 	if shared, exists, _ := s.chunks.PeekOrAdd(entries, encode); exists {
 		encode = shared
 	}
@@ -160,7 +167,19 @@ func (s *feedServer) readFeedChunk(ctx context.Context, entries feedRange) (feed
 	return chunk, err
 }
 
-func (s *feedServer) encodeFeedChunk(entries feedRange) (feedChunk, error) {
+func (s *feedServer) encodeFeedChunk(ctx context.Context, class readClass, feed feedRange) (feedChunk, error) {
+	release, err := s.acquireWorker(ctx, class)
+	if err != nil {
+		return feedChunk{}, err
+	}
+	defer release()
+	if feed.payer != "" {
+		return s.encodeFinalOutcomes(ctx, feed)
+	}
+	return s.encodeEntries(feed)
+}
+
+func (s *feedServer) encodeEntries(entries feedRange) (feedChunk, error) {
 	var buffer bytes.Buffer
 	for entry, err := range s.addBlockTimes(s.config.History.ScanForward(entries.selection, entries.from, entries.lastHeight)) {
 		if err != nil {

@@ -1,11 +1,11 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"math"
-	"slices"
 	"strconv"
 
 	"marlowe.example/marrow/apitypes"
@@ -36,47 +36,58 @@ func (s *feedServer) streamFinalOutcomes(stream *eventStream, input *finalOutcom
 	coverage := s.config.History.Coverage()
 	height = min(max(height, coverage.Height-min(coverage.Height, maxFinalOutcomeAge), coverage.FirstHeight-1), coverage.Height)
 	stream.disputedHeader = s.formatDisputedHeader(apitypes.AtBlock{Height: math.MaxUint64})
-	err = s.sendBlockEvent(stream, apitypes.EventStart, height)
-	for height++; err == nil; height++ {
-		if err = stream.waitUntil(func(ctx context.Context) error { return s.waitForNextBlock(ctx, height) }); err == nil {
-			err = s.sendFinalOutcomes(stream, input.Member, height)
-		}
+	var start bytes.Buffer
+	if err = s.encodeBlockEvent(&start, apitypes.EventStart, height); err == nil {
+		err = stream.writeEvents(start.Bytes())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.followFeed(stream, feedRange{payer: input.Member, from: history.Position{Height: height + 1}})
 }
 
-func (s *feedServer) sendBlockEvent(stream *eventStream, name string, height uint64) error {
+func (s *feedServer) encodeBlockEvent(buffer *bytes.Buffer, name string, height uint64) error {
 	at, err := s.readBlockTime(height)
 	if err != nil {
 		return err
 	}
-	return stream.sendEvent(name, strconv.FormatUint(height, 10), at)
+	return encodeServerSentEvent(buffer, name, strconv.FormatUint(height, 10), at)
 }
 
-func (s *feedServer) sendFinalOutcomes(stream *eventStream, payer string, height uint64) error {
-	if err := s.checkUnsuspected(height); err != nil {
-		return err
+// encodeFinalOutcomes returns the first events of feed, from at most maxFinalOutcomeAge blocks. A progress event ends each block.
+func (s *feedServer) encodeFinalOutcomes(ctx context.Context, feed feedRange) (feedChunk, error) {
+	var buffer bytes.Buffer
+	next, lastHeight := feed.from, min(feed.lastHeight, feed.from.Height+maxFinalOutcomeAge-1)
+	// An event of MaxFinalOutcomesPerEvent outcomes has nearly half of feedChunkBytes.
+	for next.Height <= lastHeight && buffer.Len() < feedChunkBytes/2 {
+		positions, err := s.config.History.ListLaterOutcomes(next, feed.payer, apitypes.MaxFinalOutcomesPerEvent)
+		if err == nil && len(positions) > 0 {
+			next.Index, err = positions[len(positions)-1].Index+1, s.encodeOutcomesEvent(ctx, &buffer, positions)
+		}
+		if err == nil && len(positions) < apitypes.MaxFinalOutcomesPerEvent {
+			err = s.encodeBlockEvent(&buffer, apitypes.EventProgress, next.Height)
+			next = history.Position{Height: next.Height + 1}
+		}
+		if err != nil {
+			return feedChunk{}, err
+		}
 	}
-	positions, err := s.config.History.ListLaterOutcomes(height, payer)
+	return feedChunk{buffer.Bytes(), next}, nil
+}
+
+// encodeOutcomesEvent takes ascending positions of one block.
+func (s *feedServer) encodeOutcomesEvent(ctx context.Context, buffer *bytes.Buffer, positions []history.Position) error {
+	outcomes, err := s.config.History.ReadOutcomes(ctx, positions)
 	if err != nil {
 		return err
 	}
-	var event apitypes.FinalOutcomes
-	for chunk := range slices.Chunk(positions, apitypes.MaxFinalOutcomesPerEvent) {
-		outcomes, err := s.config.History.ReadOutcomes(stream.ctx, chunk)
-		if err == nil && event.Finality == nil {
-			event.AtBlock = s.describeBlock(height, outcomes[0].Slot)
-			event.Finality, err = json.Marshal(outcomes[0].Finality)
-		}
-		if err != nil {
-			return err
-		}
-		event.Outcomes, event.Nodes = describeFinalOutcomes(outcomes), buildMultiproof(outcomes)
-		if err := stream.sendEvent(apitypes.EventFinalOutcomes, "", &event); err != nil {
-			return err
-		}
+	event := apitypes.FinalOutcomes{
+		AtBlock: s.describeBlock(positions[0].Height, outcomes[0].Slot), Outcomes: describeFinalOutcomes(outcomes), Nodes: buildMultiproof(outcomes),
 	}
-	return s.sendBlockEvent(stream, apitypes.EventProgress, height)
+	if event.Finality, err = json.Marshal(outcomes[0].Finality); err != nil {
+		return err
+	}
+	return encodeServerSentEvent(buffer, apitypes.EventFinalOutcomes, "", &event)
 }
 
 func describeFinalOutcomes(outcomes []history.Outcome) []apitypes.FinalOutcome {

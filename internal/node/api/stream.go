@@ -84,7 +84,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 
 // acquireWorker makes the producer run only while it holds a worker.
 func (e *eventStream) acquireWorker() (err error) {
-	e.releaseWorker, err = e.server.acquireWorker(e.ctx)
+	e.releaseWorker, err = e.server.acquireWorker(e.ctx, bulkRead)
 	return cmp.Or(e.ctx.Err(), err)
 }
 

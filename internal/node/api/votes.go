@@ -51,21 +51,36 @@ func (s *feedServer) streamVotes(stream *eventStream, input *voteStreamInput) er
 	if err != nil {
 		return err
 	}
-	for {
-		votes, next, err := s.config.Votes.ReadVotes(offset, maxVotesPerRead)
-		if err != nil {
+	for class := liveRead; err == nil; {
+		var voteCount int
+		if offset, voteCount, err = s.bufferVotes(stream, class, node, offset); err != nil {
 			return err
 		}
-		for _, logged := range votes {
-			event := apitypes.VoteEvent{Cursor: formatVoteCursor(node, offset, &logged.Aggregate), Aggregate: logged.Aggregate}
-			if err := stream.sendEvent(apitypes.EventVote, event.Cursor, &event); err != nil {
-				return err
-			}
-			offset = logged.Cursor
+		if class = liveRead; voteCount == maxVotesPerRead {
+			class = bulkRead
 		}
-		offset = next
-		if err := stream.waitUntil(func(ctx context.Context) error { return s.config.Votes.WaitForVotes(ctx, offset) }); err != nil {
-			return err
-		}
+		err = stream.waitUntil(func(ctx context.Context) error { return s.config.Votes.WaitForVotes(ctx, offset) })
 	}
+	return err
+}
+
+// bufferVotes adds the first votes at offset to the stream's buffer, and returns the offset after them.
+func (s *feedServer) bufferVotes(stream *eventStream, class readClass, node types.NodeID, offset uint64) (next uint64, voteCount int, _ error) {
+	release, err := s.acquireWorker(stream.ctx, class)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer release()
+	votes, next, err := s.config.Votes.ReadVotes(offset, maxVotesPerRead)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, logged := range votes {
+		event := apitypes.VoteEvent{Cursor: formatVoteCursor(node, offset, &logged.Aggregate), Aggregate: logged.Aggregate}
+		if err := stream.bufferEvent(apitypes.EventVote, event.Cursor, &event); err != nil {
+			return 0, 0, err
+		}
+		offset = logged.Cursor
+	}
+	return next, len(votes), nil
 }

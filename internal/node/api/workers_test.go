@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestBulkReadsGetHalfOfTheCoresOnlyAtALowTransferRate(t *testing.T) {
@@ -16,7 +19,7 @@ func TestBulkReadsGetHalfOfTheCoresOnlyAtALowTransferRate(t *testing.T) {
 	}{{coreCount * minBusyRatePerCore, 2}, {coreCount*minBusyRatePerCore - 1, 4}, {coreCount * minBusyRatePerCore, 2}} {
 		var releases []func()
 		for len(releases) <= coreCount {
-			release, err := workers.acquirePermit(canceled, test.transferRate)
+			release, err := workers.acquirePermit(canceled, bulkRead, test.transferRate)
 			if err != nil {
 				break
 			}
@@ -29,4 +32,34 @@ func TestBulkReadsGetHalfOfTheCoresOnlyAtALowTransferRate(t *testing.T) {
 			release()
 		}
 	}
+}
+
+func TestLiveReadsDoNotQueueBehindBulkReads(t *testing.T) {
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	workers := newReadWorkers(2)
+	for index, class := range []readClass{bulkRead, liveRead, bulkRead, liveRead} {
+		if _, err := workers.acquirePermit(canceled, class, 0); (err == nil) != (index < 2) {
+			t.Errorf("read %d has the error %v, expected one worker for each class", index, err)
+		}
+	}
+}
+
+func TestLeaseDoesNotExpireWhileItIsRenewed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var releaseCount atomic.Int32
+		var isSaturated atomic.Bool
+		isSaturated.Store(true)
+		release := startLease(func() { releaseCount.Add(1) }, maxWorkerLease, isSaturated.Load)
+		if time.Sleep(10 * maxWorkerLease); releaseCount.Load() != 0 {
+			t.Error("the lease expired while the cores were saturated")
+		}
+		isSaturated.Store(false)
+		if time.Sleep(2 * maxWorkerLease); releaseCount.Load() != 1 {
+			t.Error("the lease did not expire while a core was available")
+		}
+		if release(); releaseCount.Load() != 1 {
+			t.Errorf("the permit was released %d times, expected once", releaseCount.Load())
+		}
+	})
 }

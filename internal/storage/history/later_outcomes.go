@@ -88,18 +88,21 @@ func (r *blockReader) visitLaterPages(visit func(laterPage, Position)) error {
 	return nil
 }
 
-// ListLaterOutcomes returns the positions, for ReadOutcomes, of the later outcomes of payer's payments in the block at height.
-func (x *blockQueries) ListLaterOutcomes(height uint64, payer string) (positions []Position, _ error) {
+// ListLaterOutcomes returns the positions, for ReadOutcomes, of the first maxCount later outcomes of payer's
+// payments from the position from on, in its block.
+func (x *blockQueries) ListLaterOutcomes(from Position, payer string, maxCount int) (positions []Position, _ error) {
 	reader := blockReader{index: x}
-	if err := reader.seekBlock(height); err != nil {
+	if err := reader.seekBlock(from.Height); err != nil {
 		return nil, err
 	}
-	err := reader.visitLaterPages(func(page laterPage, first Position) {
-		for offset := range page {
-			if page[offset].From.Member == payer {
-				positions = append(positions, Position{height, first.Index + uint32(offset)})
-			}
+	for index := max(int(from.Index), reader.layout.countItems()); index < reader.layout.countLeaves() && len(positions) < maxCount; index++ {
+		later, err := reader.readLater(index)
+		if err != nil {
+			return nil, err
 		}
-	})
-	return positions, err
+		if later.From.Member == payer {
+			positions = append(positions, Position{from.Height, uint32(index)})
+		}
+	}
+	return positions, nil
 }
