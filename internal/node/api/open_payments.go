@@ -9,11 +9,7 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const (
-	openPaymentCursorFormat = "%d.%d.%d.%d"
-	// openingsPerRead bounds the details that a page reads beyond maxPageDetailsBytes.
-	openingsPerRead = 256
-)
+const openPaymentCursorFormat = "%d.%d.%d.%d"
 
 type openPaymentsInput struct {
 	Account    string `query:"account" required:"true" doc:"An account such as acme/17, or all of acme/*"`
@@ -60,27 +56,24 @@ func (s *entryServer) listOpenPayments(ctx context.Context, input *openPaymentsI
 	}
 	list := &apitypes.OpenPaymentList{AtBlock: s.describeBlock(page.Registry.Height, page.Registry.Slot), Payments: []apitypes.Entry{}}
 	list.MemberOpenCount = page.MemberOpenCount
-	for remaining, detailsBytes := page.Payments, 0; len(remaining) > 0; {
-		if detailsBytes >= maxPageDetailsBytes {
-			page.Next = query.BuildCursor(&page.Payments[len(list.Payments)-1])
-			break
+	payments := make([]*types.OpenPayment, len(page.Payments))
+	for index := range payments {
+		payments[index] = &page.Payments[index].OpenPayment
+	}
+	var timed timedEntry
+	detailsBytes := 0
+	for opening, err := range s.config.History.ScanOpenings(payments) {
+		if err == nil {
+			err = s.setTimedEntry(&timed, &opening)
 		}
-		payments := make([]*types.OpenPayment, min(len(remaining), openingsPerRead))
-		for index := range payments {
-			payments[index] = &remaining[index].OpenPayment
-		}
-		openings, err := s.config.History.ReadOpenings(payments)
 		if err != nil {
 			return nil, err
 		}
-		var timed timedEntry
-		for _, opening := range openings {
-			if err := s.setTimedEntry(&timed, &opening); err != nil {
-				return nil, err
-			}
-			list.Payments, detailsBytes = append(list.Payments, s.describeEntry(&timed)), detailsBytes+len(opening.Details)
+		list.Payments, detailsBytes = append(list.Payments, s.describeEntry(&timed)), detailsBytes+len(opening.Details)
+		if detailsBytes >= maxPageDetailsBytes && len(list.Payments) < len(payments) {
+			page.Next = query.BuildCursor(&page.Payments[len(list.Payments)-1])
+			break
 		}
-		remaining = remaining[len(payments):]
 	}
 	list.NextCursor = s.formatOpenPaymentCursor(page.Next)
 	return list, nil

@@ -31,7 +31,7 @@ func (s *Selection) matches(entry *types.Entry) bool {
 
 // ScanForward yields, in order, the entries of selection from the entry position from through lastHeight, or
 // through the finalized height if that is lower. It ends after an error, and never skips a missing block.
-// While the consumer runs, it holds the entries of one batch and maxPendingEntries more, and no file or lock.
+// While the consumer runs, it holds the entries of one batch or one group of openings and maxPendingEntries more, and no file or lock.
 func (x *entryQueries) ScanForward(selection Selection, from Position, lastHeight uint64) iter.Seq2[types.Entry, error] {
 	return x.newScan(scanQuery{Selection: selection, direction: table.Forward, bound: from, heights: interval.New(from.Height, lastHeight)})
 }
@@ -67,6 +67,8 @@ type entryReader struct {
 	Selection
 	selected []types.BlockItem
 	entries  []types.Entry
+	// payments, unless empty, has for each of entries the payment whose opening has its missing item fields.
+	payments []*types.OpenPayment
 }
 
 // newEntryReader requires a call of releaseBuffers.
@@ -79,7 +81,7 @@ func (x *entryQueries) newEntryReader(selection Selection) entryReader {
 func (r *entryReader) readChunk(height uint64, chunk int) ([]types.Entry, error) {
 	// A slow consumer must not keep a whole block in memory.
 	defer func() { r.recent = nil }()
-	if r.entries = r.entries[:0]; chunk > 0 && chunk <= len(r.layout.batchEnds) {
+	if r.entries, r.payments = r.entries[:0], r.payments[:0]; chunk > 0 && chunk <= len(r.layout.batchEnds) {
 		return r.readBatchEntries(height, chunk-1)
 	} else if chunk > 0 && chunk < r.layout.countChunks()-1 {
 		return r.readLaterEntries(height, chunk-1-len(r.layout.batchEnds))
@@ -114,22 +116,16 @@ func (r *entryReader) readBatchEntries(height uint64, batchIndex int) (_ []types
 
 func (r *entryReader) readLaterEntries(height uint64, pageIndex int) ([]types.Entry, error) {
 	page, firstIndex, err := r.readLaterPage(pageIndex)
-	var payments []*types.OpenPayment
 	for offset := range page {
 		later := &page[offset]
 		if (r.IncludesNotices || later.Outcome == types.OutcomeSettled) && (r.Accounts.Matches(later.From) || r.Accounts.Matches(later.To)) {
 			entry, _ := r.layout.results.BuildLaterEntry(height, firstIndex+offset, later, nil)
-			r.entries, payments = append(r.entries, entry), append(payments, &later.OpenPayment)
+			if r.entries = append(r.entries, entry); !r.OmitsItemFields {
+				r.payments = append(r.payments, &later.OpenPayment)
+			}
 		}
 	}
-	if err != nil || r.OmitsItemFields || len(payments) == 0 {
-		return r.entries, err
-	}
-	openings, err := r.queries.ReadOpenings(payments)
-	for index := range openings {
-		r.entries[index].CopyItemFields(&openings[index])
-	}
-	return r.entries[:len(openings)], err
+	return r.entries, err
 }
 
 func (r *entryReader) appendIfSelected(entry *types.Entry) {

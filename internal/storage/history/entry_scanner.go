@@ -152,16 +152,44 @@ func (s *entryScanner) readChunk(position uint64) error {
 		return nil
 	}
 	entries, err := s.reader.readChunk(height, chunk)
+	payments := s.reader.payments
 	if s.direction == table.Backward {
 		slices.Reverse(entries)
+		slices.Reverse(payments)
+	}
+	for len(entries) > 0 && (Position{entries[0].Height, entries[0].Index}.Compare(s.bound) < 0) != (s.direction == table.Backward) {
+		entries, payments = entries[1:], payments[min(1, len(payments)):]
+	}
+	if len(payments) > 0 {
+		return s.addLaterEntries(entries, payments)
 	}
 	for index := range entries {
-		entry := &entries[index]
-		if isBeforeBound := (Position{entry.Height, entry.Index}).Compare(s.bound) < 0; isBeforeBound == (s.direction == table.Backward) {
-			s.pending, s.pendingDetailsBytes = append(s.pending, *entry), s.pendingDetailsBytes+len(entry.Details)
-		}
+		s.addPending(&entries[index])
 	}
 	return err
+}
+
+func (s *entryScanner) addPending(entry *types.Entry) {
+	s.pending, s.pendingDetailsBytes = append(s.pending, *entry), s.pendingDetailsBytes+len(entry.Details)
+}
+
+// addLaterEntries completes each of entries from the opening of its payment. It yields
+// within the chunk, because the details of a page of later outcomes can have 8 MiB.
+func (s *entryScanner) addLaterEntries(entries []types.Entry, payments []*types.OpenPayment) error {
+	for opening, err := range s.reader.queries.ScanOpenings(payments) {
+		if err != nil {
+			return err
+		}
+		entry := entries[0]
+		entry.CopyItemFields(&opening)
+		s.addPending(&entry)
+		if entries = entries[1:]; s.pendingDetailsBytes > maxPendingDetailsBytes {
+			if err := s.yieldPending(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *entryScanner) yieldIfDue() error {
