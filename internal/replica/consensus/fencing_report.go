@@ -46,7 +46,7 @@ func (e *Engine) findStanding() fencing.Standing {
 	switch {
 	case validator == nil || e.signerState.ID.IsZero() || validator.ExitHeight != 0:
 		return fencing.StandingNone
-	case e.signerState.ID == validator.Incarnation.ID:
+	case e.signerState.ID == validator.Incarnation.ID && !e.incarnation.pair.hasWaiver():
 		return fencing.StandingRegistered
 	case e.IsRegistered():
 		return fencing.StandingConfirmed

@@ -214,6 +214,10 @@ func (i *incarnation) handleTip() {
 	for _, node := range i.Peers.Pairs.ListPairs() {
 		i.Peers.Pairs.SortInstances(node)
 	}
+	// A wait can end without a new era. The operator may then start the other host.
+	if i.pair.hasWaiver() && i.estimateCensus().CanComplete(types.PermitMajority) {
+		i.pair.waiver = nil
+	}
 }
 
 // enterView sends the notices to the next leaders that only relays reach.

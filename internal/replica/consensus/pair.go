@@ -32,7 +32,7 @@ func (r *pairRecord) Code(c *codec.Coder) {
 	c.Uint64(&r.height)
 }
 
-// partnerWaiver is the effect of a confirmation on a pair. It holds for one incarnation in one era.
+// partnerWaiver is the effect of a confirmation on a pair. It holds for one incarnation, and at most in one era.
 type partnerWaiver struct {
 	id          types.IncarnationID
 	era         uint64
@@ -82,8 +82,12 @@ func (p *pairState) isPaired() bool {
 
 // needsPartner reports whether the own approvals of a mass restart need those of the other host.
 func (p *pairState) needsPartner() bool {
-	isWaived := p.waiver != nil && p.waiver.id == p.signerState.ID && p.waiver.era == p.tip.Set.Era()
-	return p.isPaired() && !isWaived
+	return p.isPaired() && !p.hasWaiver()
+}
+
+// hasWaiver reports whether a confirmation lets this host of a pair approve a mass restart alone.
+func (p *pairState) hasWaiver() bool {
+	return p.waiver != nil && p.waiver.id == p.signerState.ID && p.waiver.era == p.tip.Set.Era() && p.isPaired()
 }
 
 // recordConfirmation takes the operator's statement that no other host of the key can resume.

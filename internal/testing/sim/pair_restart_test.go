@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica"
+	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
@@ -123,6 +124,52 @@ func TestConfirmationWaivesTheAbsentPartnerForOneEra(t *testing.T) {
 			s.requireActiveWithin(finalityTarget, s.Hosts[:4])
 			s.WaitForBlocks(2, s.Hosts[:4]...)
 		}
+	})
+}
+
+// Validator 0 returns in place of the only candidate, so no registration ends the era.
+func TestWaiverEndsWithAWaitThatEndsInItsEra(t *testing.T) {
+	runForPairKinds(t, []uint64{26, 26, 18, 30}, []types.NodeID{2}, func(s *Script, standbys []*Host) {
+		primary := s.Hosts[2]
+		checkStanding := func(expected fencing.Standing) {
+			if standing := primary.Replica().Consensus.BuildReport().Fencing.Standing; standing != expected {
+				s.t.Errorf("the standing is %s, expected %s", standing, expected)
+			}
+		}
+		standbys[0].Kill()
+		standbys[0].isDisabled = true
+		s.Hosts[0].Kill()
+		rebootHosts(s.Hosts[3:4])
+		s.requireNoPermitFor(6 * Slot)
+		era := primary.View().Era()
+		s.confirmDisks(primary)
+		s.RunFor(Slot)
+		checkStanding(fencing.StandingConfirmed)
+		s.Hosts[3].Kill()
+		s.Hosts[0].Start()
+		if s.WaitForBlocks(2, s.Hosts[:3]...); primary.View().Era() != era {
+			s.t.Fatalf("the era is %d, expected %d", primary.View().Era(), era)
+		}
+		checkStanding(fencing.StandingRegistered)
+		rebootHosts(s.Hosts[:2])
+		s.Hosts[3].Start()
+		s.requireNoPermitFor(8 * Slot)
+	})
+}
+
+// The first mass restart finalizes a block from before the reboots, which has no registrations.
+func TestWaiverOutlastsABlockThatEndsNoWait(t *testing.T) {
+	runForPairKinds(t, EqualStakes(4), []types.NodeID{0}, func(s *Script, standbys []*Host) {
+		standbys[0].Kill()
+		standbys[0].isDisabled = true
+		undo := s.DropFinalizingVotes()
+		s.RunFor(2 * Slot)
+		rebootHosts(s.Hosts[1:4])
+		s.allowRequiredWaits()
+		s.RunFor(6 * Slot)
+		s.confirmDisks(s.Hosts[0])
+		undo()
+		s.requireActiveWithin(finalityTarget, s.Hosts[:4])
 	})
 }
 

@@ -11,7 +11,7 @@ const (
 	StandingNone Standing = ""
 	// StandingRegistered means that the ledger lists the process's incarnation.
 	StandingRegistered Standing = "registered"
-	// StandingConfirmed means that the process counts as registered, by its operator's statement.
+	// StandingConfirmed means that the process counts as registered, or needs no partner, by its operator's statement.
 	StandingConfirmed Standing = "confirmed"
 	// StandingCandidate means that the process approves only proposals that list it, and requests its registration.
 	StandingCandidate Standing = "candidate"
