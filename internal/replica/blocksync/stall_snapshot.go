@@ -7,7 +7,7 @@ import (
 	"marlowe.example/marrow/internal/replica/loop"
 )
 
-// A stall snapshot must save the replay of 1/stallIncrementDivisor of an increment's items for each stallSnapshotUnitBytes
+// A stall snapshot must save the replay of 1/stallIncrementDivisor of an increment's plain items for each stallSnapshotUnitBytes
 // of its size. Those take about the same time. journal/stall-snapshot.md has the runs.
 const stallIncrementDivisor, stallSnapshotUnitBytes = 8, 5 << 20
 
@@ -42,7 +42,7 @@ func (s *snapshotSchedule) awaitWrite(done func()) {
 func (s *snapshotSchedule) writeStallSnapshot() {
 	var state *ledger.Snapshot
 	var isUseful bool
-	itemsPerUnit := max(s.IncrementItemCount/stallIncrementDivisor, 1)
+	itemsPerUnit := max(uint64(float64(s.IncrementItemCount/stallIncrementDivisor)/s.stateSync.estimateItemWeight()), 1)
 	s.ctx.Run(loop.LaneExecute, func() {
 		if state = s.ledger.SnapshotParent(); state != nil {
 			isUseful = s.countItemsSinceSnapshot(state.Height) >= itemsPerUnit*uint64(1+state.EstimateBytes()/stallSnapshotUnitBytes)

@@ -3,6 +3,10 @@ package blocksync
 import (
 	"slices"
 	"testing"
+
+	"marlowe.example/marrow/internal/replica/loop/looptest"
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/types"
 )
 
 func TestSourcesWriteTheStateBeforeTheTipOnlyForAPeerThatAQuorumNeeds(t *testing.T) {
@@ -48,5 +52,37 @@ func TestProbeWaitsForTheScheduledSnapshotWithoutItsPacing(t *testing.T) {
 	c.requireHeight(erased, 94, 20)
 	if heights := erased.store.ListSnapshots(); !slices.Contains(heights, 93) {
 		t.Errorf("the erased node has the snapshots %v, expected one of height 93", heights)
+	}
+}
+
+func TestLargeBlocksAreNotReplayedWhileNoQuorumVotes(t *testing.T) {
+	t.Parallel()
+	const tipHeight, gapBlocks = 94, 3
+	for name, test := range map[string]struct {
+		itemCount, itemBytes       int
+		lacksQuorum, takesSnapshot bool
+	}{
+		"many plain transfers":  {40_000, 200, true, true},
+		"few large details":     {100, 32 << 10, true, true},
+		"few plain transfers":   {100, 200, true, false},
+		"details with a quorum": {100, 32 << 10, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, getTestChain())
+			source, client := c.startNodes(1, tipHeight)[0], c.startNodes(1, tipHeight-gapBlocks)[0]
+			// The blocks of the test chain have one item each.
+			source.IncrementItemCount = defaultIncrementItemCount / uint64(test.itemCount)
+			block := &types.Block{Header: types.Header{OutcomeCount: uint32(test.itemCount)}, Batches: [][]byte{make([]byte, test.itemCount*test.itemBytes)}}
+			for _, node := range []*testNode{source, client} {
+				node.table.LacksQuorum = test.lacksQuorum
+				for range 100 {
+					node.stateSync.observeBlock(block)
+				}
+			}
+			c.Filter = func(message *looptest.Message) bool { return message.Kind != wire.KindSyncResponse }
+			if c.RunFor(2 * client.Context.Slot); (client.Height == tipHeight-1) != test.takesSnapshot {
+				t.Errorf("the height is %d, expected that of the stall snapshot: %t", client.Height, test.takesSnapshot)
+			}
+		})
 	}
 }

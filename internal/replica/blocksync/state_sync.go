@@ -15,14 +15,17 @@ import (
 // blockCostBytes is the download that takes as long as the verification and the fsync of one block.
 const blockCostBytes = 200 << 10
 
+// stallSnapshotCostBytes is the fixed cost of a snapshot while no quorum votes: the download that takes as long as its probe and installation.
+const stallSnapshotCostBytes = 5 << 20
+
 // stateSync decides whether a snapshot is cheaper than replay, and which.
 type stateSync struct {
 	*Syncer
 	probe         *snapshotProbe
 	download      *snapshotDownload
 	nextProbeTime time.Duration
-	// averageItemCount is over recently finalized blocks.
-	averageItemCount float64
+	// averageItemCount and averageBatchBytes are per block, over recently finalized ones.
+	averageItemCount, averageBatchBytes float64
 	// failedOfferCounts is by node, so that reconnecting does not reset a count.
 	failedOfferCounts map[types.NodeID]int
 }
@@ -49,8 +52,20 @@ func newStateSync(s *Syncer) *stateSync {
 	return &stateSync{Syncer: s, failedOfferCounts: map[types.NodeID]int{}}
 }
 
-func (y *stateSync) observeHeader(header *types.Header) {
-	y.averageItemCount += (float64(header.OutcomeCount) - y.averageItemCount) / 16
+func (y *stateSync) observeBlock(block *types.Block) {
+	batchBytes := 0
+	for _, batch := range block.Batches {
+		batchBytes += len(batch)
+	}
+	y.averageItemCount += (float64(block.Header.OutcomeCount) - y.averageItemCount) / 16
+	y.averageBatchBytes += (float64(batchBytes) - y.averageBatchBytes) / 16
+}
+
+// estimateItemWeight returns the download size of a recent item in multiples of that of a plain transfer, and at least 1.
+// Compression halves a plain transfer, and saves nothing of the encrypted details.
+func (y *stateSync) estimateItemWeight() float64 {
+	plainBytes := y.averageItemCount * float64(blockbody.EstimateBatchBytes(1))
+	return max(1, y.averageBatchBytes/max(plainBytes, 1)-1)
 }
 
 // probeIfUseful asks a sample of peers for their snapshots, while replay goes on.
@@ -59,6 +74,9 @@ func (y *stateSync) probeIfUseful(claimedHeight uint64) {
 	request := &snapshotRequest{isProbe: true, tipHeight: tip.Height, pathHeight: y.getCheckpointHeight()}
 	// A short gap of large blocks can contain a snapshot too.
 	lastSnapshotHeight := max(claimedHeight-claimedHeight%y.SnapshotIntervalBlocks, tip.Height)
+	if !y.peers.IsQuorumVoting() {
+		lastSnapshotHeight = max(claimedHeight-1, tip.Height) // The sources write a stall snapshot.
+	}
 	isUseful := claimedHeight > tip.Height+y.SnapshotIntervalBlocks || y.replay.isStalled() ||
 		y.estimateReplayBytes(lastSnapshotHeight, 0) > 0
 	d := y.download
@@ -235,12 +253,17 @@ func (y *stateSync) estimateSavedBytes(offer *snapshotOffer) float64 {
 
 // estimateReplayBytes returns what replay through lastHeight costs beyond the fixed cost of a snapshot: its probe,
 // proof and installation, which are charged as the replay of one longest snapshot interval of empty blocks.
+// While no quorum votes, payments may wait for this node, so batches that exceed stallSnapshotCostBytes suffice.
 func (y *stateSync) estimateReplayBytes(lastHeight uint64, minItemCount uint32) float64 {
 	itemCount := max(uint32(y.averageItemCount), minItemCount)
 	if y.provenHeader != nil && y.provenHeader.Height >= y.getTipHeight() {
 		itemCount = max(itemCount, y.provenHeader.OutcomeCount) // A restored node's own blocks say nothing about the gap.
 	}
-	blockBytes := float64(blockCostBytes + blockbody.EstimateBatchBytes(itemCount))
-	fixedBytes := float64(maxSnapshotIntervals * y.SnapshotIntervalBlocks * blockCostBytes)
-	return float64(lastHeight-y.getTipHeight())*blockBytes - fixedBytes
+	blockCount := float64(lastHeight - y.getTipHeight())
+	batchBytes := blockCount * float64(blockbody.EstimateBatchBytes(itemCount)) * y.estimateItemWeight()
+	replayBytes := batchBytes + (blockCount-float64(maxSnapshotIntervals*y.SnapshotIntervalBlocks))*blockCostBytes
+	if !y.peers.IsQuorumVoting() {
+		return max(replayBytes, batchBytes-stallSnapshotCostBytes)
+	}
+	return replayBytes
 }

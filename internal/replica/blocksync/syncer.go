@@ -143,7 +143,7 @@ func (s *Syncer) Request(peer wire.Peer, height uint64) {
 
 // HandleFinalized takes a snapshot if one is due.
 func (s *Syncer) HandleFinalized(event *ledger.Finalized) {
-	s.stateSync.observeHeader(&event.Block.Header)
+	s.stateSync.observeBlock(event.Block)
 	s.snapshots.observeFinalized(event)
 }
 
