@@ -59,3 +59,5 @@ The cost on equal machines was measured only in the simulator.
 `TestOutageAfterAPeakDoesNotStopFinality` has slow cores and narrow links. `TestFalseClaimsOfLagLeaveTheFloor` and `TestLagOfTheToleratedStakeOrAnOutageCostsNoRate` cover the other side.
 
 `TestRandomUnequalHosts` runs the random faults with unequal cores and links, and a low floor. It is a mode of its own, so other seeds keep their draws. Its first 300 seeds passed.
+
+With every other validator at 6412435f, the eight-core copy kept settling, but old leaders ordered the whole backlog. The slow validators lacked up to seven blocks, and the gap was 9.8 s, in one run on crowded cores.
