@@ -292,7 +292,7 @@ func (h *Host) lacksAvailableIDs() bool {
 	registry := c.Registry()
 	archiveNodes := types.NewBitmap(registry.ListArchiveNodeIDs()...)
 	keepsOnlyOwnIDs := registry.Rules().HasArchiveNodes && !h.storage.PrunesUnattested && !archiveNodes.Has(h.Node)
-	if keepsOnlyOwnIDs && sources.Intersect(archiveNodes).Count() < registry.GetArchiveMajority() {
+	if keepsOnlyOwnIDs && sources.Intersect(types.NewBitmap(registry.ListActingArchiveNodes()...)).Count() < registry.GetArchiveMajority() {
 		return false
 	}
 	return 3*registry.Set.SumStake(sources.Intersect(registry.Set.Indexes())) >= registry.Set.TotalStake()
