@@ -29,13 +29,14 @@ No seed had conflicting permits or votes, a fork or a false penalty.
 
 | Seeds | Property | Cause |
 | --- | --- | --- |
-| 1135, 1273, 1401, 3043, and the 11 from 100103 that have no row below | 4 slots | Open. One view stays open for about 6 slots, although it can no longer get a permit. That matches the limits for a slow signer, and the 3,000 seeds before those limits had no such view. None exceeded the promised 8 slots. |
+| 1135, 1273, 1401, 3043, and the 11 from 100103 that have no row below | 4 slots | [Partly fixed](long-limits-for-a-failed-view.md). One view stays open for about 6 slots, although it can no longer get a permit. None exceeded the promised 8 slots. |
 | 1724 | Catching up | [Fixed](displaced-primary-beside-its-standby.md). |
 | 2423 | Catching up | The scenario started a disabled host while its partner's confirmation was in force, which made that false. It now waits, and so does the manual. |
 | 3973 | An incarnation ends only by a fault | The check. A copy of the partner's disk had swapped its digest, and had then left their shared store. |
 | 119200 | The same | Not traced. The host's store was slow and then down, which may end an incarnation. |
 | 115253, 118429 | 4 slots | The check. In the first, the host's tmpfs was down, so it rightly refused a confirmation. The second repeats its confirmations in the same way. |
-| 2000925 | Convergence | The check. It counts an archive node that has exited as a source of IDs. |
+| 2000925 | Convergence | The check, which is corrected. It counted an archive node that had exited as a source of IDs. |
+| 501093, the only failure of 2,500 from 500000 at e93a24d4 | 4 slots | Open. After a power cut and a takeover, a leader proposed an ordinary permit that needed the candidate. The gap was 4.4 slots. |
 
 ## The cost in availability
 

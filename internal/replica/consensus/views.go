@@ -62,7 +62,7 @@ func (e *Engine) advancePacemaker() {
 		IsProposalOutdated: proposal != nil && safety.IsOutdated(proposal.Link(), e.status.GetHighestRound()),
 		IsProposalExecuted: proposal != nil && e.Chain.HasExecutedBlock(proposal.Link().Target.Hash),
 		CertificateCount:   e.countPendingCertificates(),
-		NeedsSlowSigner:    proposal != nil && e.needsSlowSigner(),
+		NeedsSlowSigner:    proposal != nil && e.needsSlowSigner(proposal.Content()),
 		Lag:                e.ctx.GetLag(),
 		DiskDelay:          e.durable.getSlowDelay(),
 	})
@@ -80,19 +80,21 @@ func (e *Engine) advancePacemaker() {
 	}
 }
 
-// slowSignerCheck caches the result of needsSlowSigner for one census.
+// slowSignerCheck caches the result of needsSlowSigner for one census and one view.
 type slowSignerCheck struct {
 	census   *fencing.Census
+	view     types.View
 	isNeeded bool
 }
 
 // needsSlowSigner returns pacemaker.Input.NeedsSlowSigner. Without candidates, any quorum that times out completes a permit.
-func (e *Engine) needsSlowSigner() bool {
+func (e *Engine) needsSlowSigner(proposal *protocol.Proposal) bool {
 	if !e.isFenced() || e.status.Content().CountFailedViews() == 0 || !e.incarnation.getCensus().HasCandidates() {
 		return false
 	}
-	if census := e.incarnation.estimateCensus(); census != e.slowSigners.census {
-		e.slowSigners = slowSignerCheck{census, census.NeedsAnyOf(e.Peers.Detector.ListSlowSigners())}
+	if census := e.incarnation.estimateCensus(); census != e.slowSigners.census || proposal.View != e.slowSigners.view {
+		isNeeded := census.NeedsAnyOf(e.Peers.Detector.ListSlowSigners()) && census.CanCompleteProposal(proposal.Kind, proposal.Candidates)
+		e.slowSigners = slowSignerCheck{census, proposal.View, isNeeded}
 	}
 	return e.slowSigners.isNeeded
 }

@@ -9,6 +9,7 @@ import (
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -110,6 +111,18 @@ func TestLeadersListAPartnerThatTheyDoNotReach(t *testing.T) {
 	s.Cut([]*Host{standby}, s.Hosts[1:4])
 	rebootHosts(slices.Concat(s.Hosts[1:4], []*Host{standby}))
 	s.requireFinalityWithin(finalityTarget)
+}
+
+// The other keys get no pair notices, like nodes of 6412435f, and only they lead.
+func TestPairTakesPartInAMassRestartOfLeadersWithoutPairNotices(t *testing.T) {
+	knownissue.ExpectFailure(t, "A mass restart that needs an upgraded pair needs an upgraded leader.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: []uint64{10, 30, 30, 30}})
+		s.Drop(func(m *Message) bool { return m.Kind == wire.KindPairNotice && m.To.Node != 0 })
+		s.registerPairs(0)
+		s.Drop(func(m *Message) bool { return m.Kind == wire.KindProposal && m.From.Node == 0 })
+		rebootHosts(s.Hosts[1:3])
+		s.requireFinalityWithin(finalityDeadline)
+	})
 }
 
 func TestConfirmationWaivesTheAbsentPartnerForOneEra(t *testing.T) {

@@ -20,6 +20,13 @@ type Census struct {
 	hasPairs bool
 	// List has the incarnations of the candidates, of those that may become one before they get a proposal, and of all partners.
 	List protocol.CandidateList
+	// listedKeys has the key of each element of List.
+	listedKeys []listedKey
+}
+
+type listedKey struct {
+	node      types.NodeID
+	isPartner bool
 }
 
 // TakeCensus counts the validators of registry's set. self has no notice unless it is a validator's process.
@@ -33,10 +40,10 @@ func (r *Roster) TakeCensus(registry *ledger.Registry, self Process) *Census {
 		listed := &registry.Validators[validator.Index]
 		isRegistered := process.isRegistered(listed.Incarnation.ID)
 		if !isRegistered && process.Notice != nil {
-			c.List = append(c.List, process.Notice.ID)
+			c.List, c.listedKeys = append(c.List, process.Notice.ID), append(c.listedKeys, listedKey{validator.Index, false})
 		}
 		if !process.Pair.Partner.IsZero() {
-			c.List = append(c.List, process.Pair.Partner)
+			c.List, c.listedKeys = append(c.List, process.Pair.Partner), append(c.listedKeys, listedKey{validator.Index, true})
 		}
 		switch {
 		case !process.Role.CanVote() || (!isRegistered && process.Notice == nil):

@@ -3,6 +3,7 @@ package fencing
 import (
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/types"
 )
 
@@ -17,6 +18,30 @@ func TestWhichValidatorsEveryPermitNeeds(t *testing.T) {
 			if census.NeedsAnyOf(types.NewBitmap(nodes...)) != expected {
 				t.Errorf("NeedsAnyOf(%v) is %t", nodes, !expected)
 			}
+		}
+	}
+}
+
+func TestProposalNeedsThePresentIncarnationsOfItsSigners(t *testing.T) {
+	n, partner := newNetwork(30, 38, 30, 2), types.IncarnationID{9}
+	processes := []Process{newRegistered(), newCandidate(2), newCandidate(3), newCandidate(4)}
+	for node, process := range processes {
+		n.connect(types.NodeID(node), process)
+	}
+	n.AddPairNotice(n.instances[1].Peer, PairNotice{NeedsPartner: true, Partner: partner})
+	census, paired, single := n.TakeCensus(n.registry, Process{}), processes[1].Notice.ID, processes[2].Notice.ID
+	for name, test := range map[string]struct {
+		kind     types.PermitKind
+		list     protocol.CandidateList
+		expected bool
+	}{
+		"without 2% of the stake": {types.PermitMassRestart, protocol.CandidateList{paired, partner, single}, true},
+		"without a candidate":     {types.PermitMassRestart, protocol.CandidateList{paired, partner}, false},
+		"without a partner":       {types.PermitMassRestart, protocol.CandidateList{paired, single}, false},
+		"majority":                {types.PermitMajority, census.List, false},
+	} {
+		if census.CanCompleteProposal(test.kind, test.list) != test.expected {
+			t.Errorf("%s: CanCompleteProposal is %t", name, !test.expected)
 		}
 	}
 }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"testing"
+
+	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/types"
+)
+
+// failViewBesideSlowSigner makes validator 0 slow, and the only registered one. It returns after the first
+// proposal of a candidate that follows failed views. isDropped gets that proposal for one other candidate.
+func failViewBesideSlowSigner(t *testing.T, isDropped func(recipient *Host) bool) *Script {
+	s := startScript(t, Config{PersistentKeys: listKeys(1)})
+	s.allowRequiredWaits() // The monitor counts no slow host.
+	s.Hosts[0].PersistentStore.Delay = Slot / 3
+	undo := s.DropLeaderMessages()
+	rebootHosts(s.Hosts[1:])
+	s.WaitForView(s.Hosts[0].View()+4, s.Hosts...)
+	undo()
+	var recipient *Host
+	var view types.View
+	s.Drop(func(m *Message) bool {
+		switch {
+		case m.Kind != wire.KindProposal || m.To.Node == 0:
+			return false
+		case recipient == nil && m.From.Node == 0:
+			return true
+		case recipient == nil:
+			recipient, view = m.To, m.From.View()
+		}
+		return m.To == recipient && m.From.View() == view && isDropped(m.To)
+	})
+	s.WaitWithin(stepTimeout, "proposal", func() bool { return recipient != nil })
+	return s
+}
+
+// The candidate's store loses its digest, so the proposal does not list the ID that it has when it should approve.
+func TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner(t *testing.T) {
+	failViewBesideSlowSigner(t, func(recipient *Host) bool {
+		recipient.emptyStore()
+		return false
+	}).requireFinalityWithin(finalityTarget)
+}
+
+// The others cannot tell a lost proposal from a refusal, or from a slow approval.
+func TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner(t *testing.T) {
+	knownissue.ExpectFailure(t, "A slow validator can prolong a failed view.", "no finality within", func(t *testing.T) {
+		failViewBesideSlowSigner(t, func(*Host) bool { return true }).requireFinalityWithin(finalityTarget)
+	})
+}
