@@ -28,7 +28,8 @@ The API reads a connection with 16 waiting submissions at those times, and admis
 
 | Case | Why it needs an exception |
 | --- | --- |
-| The connection sends a response | A client with a window of 64 KiB would need a pause for each update, and one that reads in sequence for each request. So a response ends the wait. |
+| The connection sends a response | Its client may send the next request at once. So a response ends the wait. |
+| Flow control holds back a response, or the connection has had another kind of request within 500 ms | [A client with a round trip](scheduled-reads-held-back-receipts.md) would get one window or one answer per read. |
 | A submission does not wait for finality | Its sender's rate would fall to ten per second. It starts a group at once. |
 | A large upload, or a full group | They have nothing to gain. |
 

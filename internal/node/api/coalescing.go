@@ -19,6 +19,8 @@ const (
 	// Paced reads of all connections start at the same multiples of readInterval.
 	readInterval  = 20 * time.Millisecond
 	maxWriteDelay = 10 * time.Millisecond
+	// A connection ignores the admission schedule for unscheduledDuration after a request that needs an answer at once.
+	unscheduledDuration = 500 * time.Millisecond
 	// coalescedBytes fill one TLS record.
 	coalescedBytes = 16 << 10
 	// A read of minBulkReadBytes is part of an upload, which is not paced.
@@ -60,6 +62,14 @@ func (r *pacedReader) recordRead(isFull bool) {
 		r.fullSince = time.Now()
 	}
 	r.hasStandingQueue.Store(r.fullReadCount >= minBacklogReads && time.Since(r.fullSince) >= minBacklogDuration)
+}
+
+// signalResponse is safe for concurrent use.
+func (r *pacedReader) signalResponse() {
+	select {
+	case r.responded <- struct{}{}:
+	default:
+	}
 }
 
 // waitForInput ends its longer wait at a response, after which the client may send a window update or its next request.

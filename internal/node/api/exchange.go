@@ -71,6 +71,10 @@ func (f *Front) serveExchange(w http.ResponseWriter, r *http.Request, handler ht
 // beginUsage charges the request to its connection until endUsage.
 func (e *exchange) beginUsage(sizeBytes int64) {
 	e.connection.plaintext.isInRequest.Store(true)
+	// The Go client probes the status up to four times per second while its submissions wait.
+	if path := e.request.URL.Path; path != submitPath && path != statusPath {
+		e.connection.plaintext.recordOtherRequest()
+	}
 	e.hasUnreadBody = e.connection.plaintext.isHTTP2.Load()
 	// net/http parses a trailer after the body, if HTTP/2 has declared one or the body is chunked.
 	if len(e.request.Trailer)+len(e.request.TransferEncoding) > 0 {

@@ -42,6 +42,10 @@ type plaintextConnection struct {
 	streamCount atomic.Int64
 	// waitingCount is the number of submissions that wait for finality.
 	waitingCount atomic.Int64
+	// lastOtherRequestAt is the start of the last request of another kind, or nil.
+	lastOtherRequestAt atomic.Pointer[time.Time]
+	// needsWindowUpdate is set while flow control holds back a response.
+	needsWindowUpdate atomic.Bool
 	// expectsData is set if the last HTTP/2 frame, such as a response's header, left its stream open without any data.
 	expectsData atomic.Bool
 	writer      coalescingWriter
@@ -72,8 +76,18 @@ func (p *plaintextConnection) isPaced() bool {
 	return p.isBusy() && p.socket.listener.streams.all.Load() >= minPacedStreams
 }
 
+// recordOtherRequest records a request that is not a submission which waits for finality.
+func (p *plaintextConnection) recordOtherRequest() {
+	now := time.Now()
+	p.lastOtherRequestAt.Store(&now)
+}
+
+// getAdmissionDelay returns 0 unless the next input is likely to be only submissions that wait for finality.
 func (p *plaintextConnection) getAdmissionDelay() time.Duration {
-	if p.waitingCount.Load() < ingress.MinScheduledWaiters {
+	if p.waitingCount.Load() < ingress.MinScheduledWaiters || p.needsWindowUpdate.Load() {
+		return 0
+	}
+	if last := p.lastOtherRequestAt.Load(); last != nil && time.Since(*last) < unscheduledDuration {
 		return 0
 	}
 	return p.socket.listener.getAdmissionDelay()

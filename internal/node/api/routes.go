@@ -14,6 +14,8 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+const statusPath, submitPath = "/v1/status", "/v1/transactions"
+
 // route is one operation of the API.
 type route struct {
 	policy            *policy
@@ -36,12 +38,12 @@ func (s *Server) registerRoutes() {
 	p, schemas := &s.policies, s.api.OpenAPI().Components.Schemas
 	schemas.RegisterTypeAlias(reflect.TypeFor[json.RawMessage](), reflect.TypeFor[types.FinalityProof]())
 
-	registerGet(s, route{p.status, "get-status", "/v1/status", "The node's state and finalized block"}, status.getStatus)
+	registerGet(s, route{p.status, "get-status", statusPath, "The node's state and finalized block"}, status.getStatus)
 	registerGet(s, route{p.probe, "get-health", "/healthz", "Succeeds while the process serves requests"}, status.getHealth)
 	registerGet(s, route{p.probe, "get-readiness", "/readyz", "Succeeds while the node follows finality"}, status.getReadiness)
 	registerGet(s, route{p.status, "get-genesis", "/v1/genesis", "The genesis file"}, status.getGenesis)
 
-	registerPost[apitypes.SubmitRequest, apitypes.SubmitResponse](s, route{p.submit, "submit-transactions", "/v1/transactions", "Submit signed transactions, and optionally wait for their outcomes"}, outcomes.submitTransactions)
+	registerPost[apitypes.SubmitRequest, apitypes.SubmitResponse](s, route{p.submit, "submit-transactions", submitPath, "Submit signed transactions, and optionally wait for their outcomes"}, outcomes.submitTransactions)
 	registerJSONPost(s, route{p.proofRead, "look-up-outcomes", "/v1/outcomes", "The statuses and receipts of a member's IDs"}, maxLookupCommas, outcomes.lookUpOutcomes)
 	registerGet(s, route{p.proofRead, "get-outcome", "/v1/members/{member}/outcome", "The status of one ID, with a self-contained receipt"}, outcomes.getOutcome)
 	registerGet(s, route{p.pageRead, "list-eras", "/v1/eras", "Era proofs"}, blocks.listEras)

@@ -28,6 +28,8 @@ type streamLimiter struct {
 	counts     *streamCounts
 	// Stream IDs ascend, and a connection stays authorized.
 	lastUnauthorizedID uint32
+	// unsentBytes has the streams with queued data.
+	unsentBytes map[uint32]int
 }
 
 func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOptions) {
@@ -50,6 +52,7 @@ func (l *streamLimiter) OpenStream(streamID uint32, options http2.OpenStreamOpti
 
 func (l *streamLimiter) CloseStream(streamID uint32) {
 	l.WriteScheduler.CloseStream(streamID)
+	delete(l.unsentBytes, streamID)
 	l.connection.plaintext.streamCount.Add(-1)
 	l.connection.plaintext.expectsData.Store(false)
 	l.connection.changeUsage(-streamBytes, -1)
@@ -58,16 +61,29 @@ func (l *streamLimiter) CloseStream(streamID uint32) {
 	}
 }
 
+func (l *streamLimiter) Push(frame http2.FrameWriteRequest) {
+	if l.WriteScheduler.Push(frame); frame.DataSize() > 0 {
+		l.unsentBytes[frame.StreamID()] += frame.DataSize()
+	}
+}
+
 func (l *streamLimiter) Pop() (http2.FrameWriteRequest, bool) {
 	frame, isReady := l.WriteScheduler.Pop()
 	if isReady {
 		l.connection.plaintext.expectsData.Store(frame.StreamID() != 0 && frame.DataSize() == 0)
 	}
-	if isReady && frame.DataSize() > 0 {
-		select {
-		case l.connection.reader.responded <- struct{}{}:
-		default:
+	hasData := isReady && frame.DataSize() > 0
+	if hasData {
+		if l.unsentBytes[frame.StreamID()] -= frame.DataSize(); l.unsentBytes[frame.StreamID()] <= 0 {
+			delete(l.unsentBytes, frame.StreamID())
 		}
+	}
+	isBlocked := !isReady && len(l.unsentBytes) > 0
+	if !isReady {
+		l.connection.plaintext.needsWindowUpdate.Store(isBlocked)
+	}
+	if hasData || isBlocked {
+		l.connection.reader.signalResponse()
 	}
 	return frame, isReady
 }
@@ -93,7 +109,7 @@ func configureHTTP2(server *http.Server) error {
 			accepted, own := getConnection(ctx), *template
 			own.NewWriteScheduler = func() http2.WriteScheduler {
 				counts := &accepted.listener.streams
-				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts}
+				return &streamLimiter{WriteScheduler: newWriteScheduler(), connection: accepted, counts: counts, unsentBytes: map[uint32]int{}}
 			}
 			accepted.plaintext.isHTTP2.Store(true)
 			accepted.chargeMemory(http2ConnectionBytes)

@@ -109,6 +109,8 @@ func (s *outcomeServer) submitTransactions(r *http.Request, body []byte) (any, e
 	if accepted := getConnection(r.Context()); accepted != nil && wait > 0 {
 		accepted.plaintext.waitingCount.Add(1)
 		defer accepted.plaintext.waitingCount.Add(-1)
+	} else if accepted != nil {
+		accepted.plaintext.recordOtherRequest()
 	}
 	start := time.Now()
 	response, err := s.config.Ingress.Submit(r.Context(), transactions, wait)
