@@ -6,3 +6,6 @@
 
 **Fix.** The mutant must fail `TestLargePrivateBatchesCostNoViewOnSlowLinks`, which scripts that fault, and requires the same property: no correct leader loses its view. All eight of its seeds fail under the mutant.
 Random runs are no longer required to find this fault.
+
+**A second one.** The mutant "one queue for the reminders of all peers" still failed random seeds after the bound on lag, but the first of them broke another check than the expected one.
+It must now fail `TestFalseRemindersDoNotDelayTheFetchOfAnotherValidatorsBatch`, which scripts the fault. Five mutants still depend on random seeds.
