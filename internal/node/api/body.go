@@ -162,6 +162,12 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	if err == nil {
 		err = s.replacePermit(r, p.limiter)
 	}
+	if err == nil && p.hasBulkBodies && len(data) >= minBulkReadBodyBytes {
+		var release func()
+		release, err = s.acquireWorker(r.Context(), bulkRead)
+		defer release()
+		w = releasingWriter{w, release}
+	}
 	var response any
 	if err == nil {
 		response, err = handle(r, data)

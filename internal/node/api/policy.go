@@ -47,6 +47,8 @@ type policy struct {
 	readsLatestState bool
 	// needsWorker is set if a response can take many milliseconds of CPU time.
 	needsWorker bool
+	// hasBulkBodies is needsWorker for the POST requests with at least minBulkReadBodyBytes.
+	hasBulkBodies bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
 	checkPrefix func(e *exchange, prefix []byte) error
 	// paceAnswer, unless nil, gets the answer to a body of sizeBytes before it is written, and may block.
@@ -91,9 +93,10 @@ func (s *Server) newPolicies() policies {
 	}
 	p.submit.maxBodyBytes = int64(s.config.Ingress.GetCapacityFactor()) * maxBodyBytesPerPolicy
 	p.submit.paceAnswer = newRefusalPacer(s.config.Genesis.SlotDuration()).paceAnswer
-	p.proofRead = &policy{limiter: p.pointRead.limiter, servesProofsInRecovery: true}
+	p.proofRead = &policy{limiter: p.pointRead.limiter, servesProofsInRecovery: true, hasBulkBodies: true}
 	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)
 	p.latestEntries, p.statement = newLatestStatePolicy(p.entryRead), newLatestStatePolicy(p.stream)
+	p.latestPage.hasBulkBodies = true
 	return p
 }
 

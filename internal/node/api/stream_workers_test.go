@@ -2,12 +2,14 @@ package api_test
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
 	"marlowe.example/marrow/internal/storage/voteindex"
@@ -63,5 +65,21 @@ func TestEveryStreamYieldsToConsensus(t *testing.T) {
 		text := readStreamThrough(t, node.URL+test.path, test.lastPrefix)
 		apitest.AssertEqual(t, "events of "+test.path, strings.Count(text, test.countedText), test.expectedCount)
 		apitest.AssertEqual(t, test.path+" has yielded", yieldCount.Load() > initialCount, true)
+	}
+}
+
+func TestOnlyLargeLookupsYieldToConsensus(t *testing.T) {
+	var yieldCount atomic.Int64
+	network, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.Yield = func() { yieldCount.Add(1) } }})
+	transfers := apitest.NewTransfers("payment", 200)
+	finalizeTransfers(network, transfers...)
+	for idCount, expectedYields := range map[int]int64{10: 0, len(transfers): 1} {
+		query := client.LookupRequest{Member: "member-0"}
+		for _, transfer := range transfers[:idCount] {
+			query.IDs = append(query.IDs, transfer.ID)
+		}
+		yieldCount.Store(0)
+		assertCode(t, serveRequest(node, "POST", "/v1/outcomes", string(testnet.Must(json.Marshal(query)))), "")
+		apitest.AssertEqual(t, fmt.Sprint("yields for ", idCount, " IDs"), yieldCount.Load(), expectedYields)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	// maxWorkerLease exceeds the CPU time of the largest page. A reader that holds a worker for longer
 	// while a core is available is waiting for a disk or an archive, and must not stall the others.
 	maxWorkerLease = 100 * time.Millisecond
+	// minBulkReadBodyBytes fit 25 UUIDs, or 100 short IDs.
+	minBulkReadBodyBytes = 1 << 10
 	// Below minBusyRatePerCore transfers per second, payments need under a third of the cores, even with one request each.
 	minBusyRatePerCore = 2500
 )
