@@ -1,7 +1,7 @@
 # Tests failed on a busy machine
 
 **Found by** CI, in which `TestShutdownAnswersTheSentPayments` failed once under the race detector, and then by a search.
-Repeated runs of the packages at a load average of 100 to 370 found nothing. Pausing each test program with `SIGSTOP`,
+Repeated runs of the packages at a load average of 100 to 370 found the last row, once. Pausing each test program with `SIGSTOP`,
 for 0.6 to 2.2 s at intervals of 0.1 to 0.5 s, found the rest within minutes.
 
 | Test | Assumption | Fix |
@@ -11,6 +11,7 @@ for 0.6 to 2.2 s at intervals of 0.1 to 0.5 s, found the rest within minutes.
 | `TestOpenPaymentsOutlastPruningARestartAndAnErasedDisk`, `TestNodeDialsASyncedRegistrationWithoutAViewChange` | One attempt, of 2 s, reaches finality. | Their clients retry. |
 | `TestWatchShowsAHoldOnlyAsANotice` and five others of the commands | A command prints everything before a timeout of 1 to 3 s. | `runUntilTimeout` repeats it with a longer timeout while output is missing. Surplus output still fails. |
 | `TestHoldsEndOnce` | A hold of 2 s reaches a block before its deadline. | It lasts 12 s. |
+| `TestBackupsOfAPruningNodeUnderLoad` | Once the pruned height rises, a file of headers exists, which the test later damages. The file follows a sync, and a delay of 700 ms there failed each run. | It waits for the second rise, and passes with that delay. |
 
 `TestNegativeAnswerOfARouteNeedsACurrentBlock` uses 14 s of CPU time under the race detector, in the process of the other tests' validators. It now runs before them.
 

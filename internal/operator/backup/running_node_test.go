@@ -89,7 +89,9 @@ func TestBackupsOfAPruningNodeUnderLoad(t *testing.T) {
 			return nil
 		})
 	}
+	// The pruned height rises before the files change. Its second rise shows that a file of headers exists.
 	waitForPrunedHeight(1)
+	waitForPrunedHeight(store.Load().PrunedHeight() + 1)
 
 	// The first backup pauses in its second pass, until the node has pruned the blocks of its capture.
 	var isDone atomic.Bool
