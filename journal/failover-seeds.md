@@ -37,6 +37,8 @@ No seed had conflicting permits or votes, a fork or a false penalty.
 | 115253, 118429 | 4 slots | The check. In the first, the host's tmpfs was down, so it rightly refused a confirmation. The second repeats its confirmations in the same way. |
 | 2000925 | Convergence | The check, which is corrected. It counted an archive node that had exited as a source of IDs. |
 | 501093, the only failure of 2,500 from 500000 at e93a24d4 | 4 slots | Open. After a power cut and a takeover, a leader proposed an ordinary permit that needed the candidate. The gap was 4.4 slots. |
+| 601701, one of two failures of 3,000 from 600000 at 58ccb94a | 4 slots | Open, like 1273. |
+| 601788, the other | Approvals | Apparently the check, which reads the signer's ID after the event. A resumed host ran several queued requests at one instant beside a store that was down. Its next start still had the registered incarnation. |
 
 ## The cost in availability
 
