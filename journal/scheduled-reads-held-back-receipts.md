@@ -20,5 +20,6 @@ Node.js has a window of 64 KiB, so the connection carried about 280 receipts per
 
 A connection ignores the schedule while flow control holds back a response, and for 500 ms after a request that is no waiting submission.
 Status requests do not count, because between sites the Go client sends four per second. So a client that mixes other requests with its submissions costs the node as much CPU time as in 6412435f.
+With the default load of `marrow-lab bench`, a transfer cost 6.45 and 6.53 µs, against 6.29 and 6.38 before, on shared cores.
 
 `TestWindowUpdatesDoNotWaitForTheAdmissionSchedule` and `TestOtherRequestsSuspendTheAdmissionSchedule` fail without the fix.
