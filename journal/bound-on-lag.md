@@ -54,6 +54,10 @@ The cost on equal machines was measured only in the simulator.
 - **Ignoring validators that had not answered yet.** A narrow link delays the answers too, so blocks tripled twice. Now they hold the size.
 - **Turns by batch.** A faulty disseminator's batches of 1 MiB would take a small budget whole. Turns are now by bytes, and each sender keeps a share of the floor.
 
+- **Cutting blocks to 15/16 for validators that return.** The cut left batches waiting, which counted as a reached budget, and the next cuts were to 3/4. So any catch-up took the network to the floor.
+  With 100 million accounts at 30,000/s, a returning site did that for 20 s and an erased validator for two minutes, and 13% of the run's transfers got no receipt. 6412435f had settled all.
+  Now such validators only slow the growth. The price: one that cannot catch up beside a steady load stays behind, as if it were down. `TestReturnFromAnOutageKeepsASteadyRate` settled 69% before.
+
 ## Tests
 
 `TestOutageAfterAPeakDoesNotStopFinality` has slow cores and narrow links. `TestFalseClaimsOfLagLeaveTheFloor` and `TestLagOfTheToleratedStakeOrAnOutageCostsNoRate` cover the other side.

@@ -126,3 +126,25 @@ func TestSmallSlowValidatorStaysNearTheTip(t *testing.T) {
 		}
 	})
 }
+
+// The links of the returning validators are so narrow that they need about ten slots to catch up.
+func TestReturnFromAnOutageKeepsASteadyRate(t *testing.T) {
+	const offeredBytes = 3 * lagFloorBytes
+	s := startLagScript(t, Config{})
+	s.offerLoad(offeredBytes, 4)
+	for _, h := range s.slowHosts {
+		h.Kill()
+	}
+	s.offerLoad(offeredBytes, 20)
+	for _, h := range s.slowHosts {
+		h.Limits.LinkBitsPerSecond = 3e6
+		h.Start()
+	}
+	if settledBytes := s.offerLoad(offeredBytes, 10); settledBytes < offeredBytes*9/10 {
+		t.Errorf("%d bytes per slot have settled during the catch-up, expected about %d", settledBytes, offeredBytes)
+	}
+	s.offerLoad(offeredBytes, 4)
+	if lagBlocks := s.Height() - s.slowHosts[0].Height(); lagBlocks > lagLimitBlocks {
+		t.Errorf("a returned validator lacks %d blocks, expected at most %d", lagBlocks, lagLimitBlocks)
+	}
+}

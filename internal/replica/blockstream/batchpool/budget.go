@@ -115,11 +115,9 @@ func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, floorBytes in
 		budgetBytes = float64(slices.Min(recent[:2])) * 7 / 8
 	case lag == peers.LagManyBlocks && wasRecentlyReached:
 		budgetBytes = usualBytes * 3 / 4
-	case lag == peers.LagManyBlocks:
-		budgetBytes = usualBytes * 15 / 16
 	case lag == peers.LagUnknown:
 		budgetBytes = usualBytes
-	case wasRecentlyReached:
+	case lag == peers.LagManyBlocks || wasRecentlyReached:
 		budgetBytes = usualBytes * slowGrowth
 	default:
 		budgetBytes = usualBytes * fastGrowth

@@ -22,7 +22,7 @@ func TestBudgetFollowsTheLagAndTheRecentBlocks(t *testing.T) {
 		"one_small_block":        {blockBytes: []int{800, 800, 0}, expectedBytes: 2400},
 		"budget_was_reached":     {blockBytes: []int{800, 800, 800}, unorderedBytes: 400, expectedBytes: 900},
 		"no_answers":             {blockBytes: []int{800, 800, 800}, lag: peers.LagUnknown, expectedBytes: 800},
-		"after_an_outage":        {blockBytes: []int{800, 800, 800}, lag: peers.LagManyBlocks, expectedBytes: 750},
+		"after_an_outage":        {blockBytes: []int{800, 800, 800}, lag: peers.LagManyBlocks, expectedBytes: 900},
 		"one_block_behind":       {blockBytes: []int{200, 800, 2400}, lag: peers.LagOneBlock, expectedBytes: 720},
 		"several_blocks_behind":  {blockBytes: []int{800, 800, 800}, lag: peers.LagSeveralBlocks, expectedBytes: 500},
 		"floor":                  {blockBytes: []int{100, 100, 100}, lag: peers.LagSeveralBlocks, expectedBytes: floorBytes},
