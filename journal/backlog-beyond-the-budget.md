@@ -3,7 +3,7 @@
 ## How it showed
 
 The first runs of [the bound on lag](bound-on-lag.md) on separate machines had 640 validators with half a core each, on three sites. Two or three of the 40 machines lost over half of their CPU time to their hosts,
-so over a 32nd of the stake always lagged, and blocks stayed at the floor. Finality held. But a settled transfer cost 35 µs instead of 14, and new payments failed for 30 s after a burst.
+so over a 32nd of the stake was nearly always one block behind at the seal, and blocks stayed at the floor. Finality held. But a settled transfer cost 35 µs instead of 14, and new payments failed for 30 s after a burst.
 
 ## Causes and fixes
 
@@ -27,11 +27,14 @@ Windows of half a block were tried first. They left blocks 2% below the floor in
 | With the first two fixes, and the reserve for small members | Yes | 3.8 | 0.4 to 3.3 | 85 | Most got no receipt |
 | With all three | No | 5.1 | 1.2 to 4.9 | 42 | A median of 21 s, and then 6.3 s; a quarter to a third got no receipt |
 
-**The goal of a p99 of 4 s from 10 s after a burst is missed by far.** Three causes remain.
+**The goal of a p99 of 4 s from 10 s after a burst is missed by far.** Five causes remain.
 
 1. An idle node admits up to 32 MiB, and learns of the overload only from waiting batches. The first three seconds of the burst therefore leave ten blocks of backlog.
 2. A client leaves its node after three slots, and the next node refuses its retry before it looks the ID up. So transfers settle whose receipts nobody fetches, and in the third run clients finished under half of what blocks settled.
 3. One retry always passes a node's allowance. With 448 nodes, that is 2.2 MB per block where the allowances add up to 0.6 to 1 MB.
+4. A lag of one block already cuts the budget by an eighth, although such a validator costs a quorum under a slot. Holding the size instead was not tried. The log's `lag=3` is this case, and not three blocks.
+5. From the floor, blocks need ten slots to reach five times that (`TestRateReturnsWithinFiveSlotsOfALag`). The allowance of retries follows those small blocks too.
+   After a halt of 14 s at 48,000/s with two slow validators of seven, p99 was 64 s against 19 s at 6412435f, in one crowded run each. With equal validators it was 21 and 22 s.
 
 ## Tests
 
