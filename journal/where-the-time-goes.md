@@ -176,6 +176,44 @@ That is no capacity figure: it is not ten minutes, the site lost no power, and t
 One run of c5230ec8 with 640 validators on those machines, at 4,000/s for 50 s, missed no slot. The generator began 7 s late, so the first 20 s do not count. Then p50 was 0.76 s, and the worst 10 s had a p99 of **1.28 s** (goal 1.2).
 The median block was final 0.29 s after its slot. The slowest 1% missed one seal, which was 0.29 s away on average. Half of the load's clients are at another site than their node, which costs them 80 ms.
 
+## Version 6
+
+Each figure is one run, with IFMA. [The schedule of admissions](admission-schedule.md) has the profile on one machine.
+
+### 100 million accounts
+
+Twelve validators with two cores, 30,000/s for ten minutes. The site with 30% of the stake is cut off at about 130 s for 60 s, and validator 6 is erased at 300 s. The machines of the last three columns default to CUBIC.
+
+| Figure | 6412435f with BBR | 6412435f with CUBIC | 9d5ce574 | 4285cce9, with a genesis of version 5 |
+| --- | --- | --- | --- | --- |
+| Transfers without a receipt, of 18 million | 0 | **3.3 million** | **2.4 million** | 0 |
+| Worst 10 s before the fault, s | 3.6 in the whole run | Overload | 2.89 | 3.09 |
+| While the site is cut off | | Overload | 2.92 | 3.75 |
+| After its return | | Overload | **Overload** | 2.94 |
+| While the erased validator catches up | | Overload | **Overload** | 3.04 |
+| Its time until `active`, s | 61 | 125 | 132 | 53 |
+| CPU per transfer in the node, µs | 12.6 | 13.1 | 11.4 | 10.6 |
+| The median machine before the fault: the node; the tunnel; idle | | 20%; 6%; 68% | 17%; 7%; 69% | 16%; 6%; 73% |
+
+Two things broke. With CUBIC and 0.5% loss, the release could not carry the load on idle machines. [Peer connections now select BBR](busy-member-fills-its-uplink.md).
+And the new bound on lag [took every catch-up for an overload](bound-on-lag.md#what-failed). No simulator test had a return from an outage under a load above the floor.
+
+### 640 validators with half a core each
+
+| Offered | 6412435f | Version 6 |
+| --- | --- | --- |
+| 12,000/s | 14.8 µs; about 450 batches per block; p99 2.57 s | 13.5 µs; 350 batches; 2.68 s, with a noisy load machine |
+| 25,000/s | About 19,000/s settled, and 12% of the stake fell behind | 11,000 to 12,000/s, the floor |
+
+At 12,000/s, half of the validators had finalized a block 310 ms after its slot, 90% after 335 ms and the last after 450 ms. The machines spent 25% in the node, 7% in its system calls and 6% in the tunnel. The hosts withheld 10%, and 49% was idle.
+**The goals of 7 µs and of 25,000/s are missed**, the first by 1.9 times and the second by half. A third of the cost is still [per batch](batch-sizes.md).
+The rate is now that of the two or three machines whose hosts withheld over half of their time: [the budget follows them](backlog-beyond-the-budget.md), while the others idle.
+
+### 160 validators at 100,000/s
+
+9d5ce574 settled 78,000/s at 8.5 µs each, with no gap above 2.8 s. The median block was final after 563, 600 and 1,842 ms at half, 90% and all of the validators.
+The node took 34% of the machines' time, the tunnel 24% and the hosts 8%; 24% was idle. I stopped the run after four minutes, and did not summarize its receipts. **The goal is missed**, on machines like those of the slow cluster above.
+
 ## What stands in the way
 
 | Goal | Obstacle | Measurement |
@@ -185,7 +223,7 @@ The median block was final 0.29 s after its slot. The slowest 1% missed one seal
 | 30,000/s among 1,000 | Two cores each carry it for a minute, and one does not. | 15 µs per transfer |
 | A restart of all within 6 s | The start itself, leaders that are not up yet, and two blocks of backlog | 4.2 s to the first block, and 8.5 s for p99 |
 
-Not run: ten minutes at 30,000/s, 100,000/s among 1,000, and 100 million accounts on many machines.
+Not run: 1,000 validators for ten minutes at 30,000/s, or at 100,000/s.
 
 ## Questions that need many machines
 
@@ -204,3 +242,5 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | What do the fault table, a rolling upgrade and a power loss of all give after the changes to restarts, in three runs? Do the brief's failures and a takeover by standbys pass among 640 with a core each, where 32 cores fail? Do 1,000 with two cores hold 30,000/s? | 32 cores give each of 640 a twentieth of a core, and only separate machines drop unsynced writes. | 125 machines with eight cores and 6 for the load; 125 more only for the last question |
 | Where does the CPU time of 640 validators with half a core each go at 25,000/s, before and after the work on the cost of a transfer? Do they hold that rate while a site fails? Does a burst still use up their fault tolerance? | They need about 250 cores. On 32, the cost per batch, message and packet is hidden by crowding. | 40 machines with eight cores and 16 validators each, and 4 for the load |
 | Does a ledger of 100 million accounts hold 30,000/s for ten minutes on three sites, while a site fails and an erased validator catches up? | Twelve validators need 24 cores that nothing else uses, the load six more, and the emulated links several, since a snapshot of 1 GB crosses them. | 12 machines with two cores, and 2 for the load |
+| Do 160 validators hold 100,000/s with the bound on lag? This row was written after the run. | As in the first row | As in the first row |
+| Does the run with 100 million accounts pass once a catch-up no longer cuts the budget? This is the question of two rows above, asked again. | The same | The same |
