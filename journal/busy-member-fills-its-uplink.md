@@ -24,6 +24,9 @@ Peer connections select BBR where the kernel has it. If not all disseminators ca
 The last row had a threshold of twice the mean. That also chose leaves by chance among equal senders. It moved `TestBurstOnFullLinksKeepsGoodputAndFinality` from a mean of 8,826/s to 8,986/s in six seeds,
 but its own seed from 8,504 to 8,330, below the limit of 8,500. Three times the mean leaves such runs alone, and the busy member has four to five times. That test fails for about half of all seeds, with or without this change.
 
+**The whole scenario still fails in two of three runs** ([performance.md](../docs/performance.md#full-links)). It now passes before and during the cut, and fails after the site's return, once with a p99 of 19 s.
+That is not traced. The returning validators' downloads may fill the busy member's uplink again.
+
 ## Tests
 
 `TestBusyDisseminatorRelaysNoBatchesAlsoAmongManySigners` and `TestPeerSocketsUseBBRWhereTheKernelHasIt`. The simulator still models CUBIC, as on a kernel without BBR.
