@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
@@ -67,13 +68,21 @@ func (c *Client) WatchIncomingHolds(ctx context.Context, query EventQuery, handl
 // With query.ProvesCompleteness, the last page fails if an event since the start of that count is missing. After
 // a cursor without a count, it proves nothing, and starts the count in the page's ResumeCursor.
 // It returns the problem not_ready if a current block still precedes the cursor, or has no proof of the count.
+// After that, or after ErrInvalidResponse, further calls use another node, so repeat the call from the last proven cursor.
 func (c *Client) ListEvents(ctx context.Context, query EventQuery) (list *EntryList, _ error) {
 	var listErr error
+	var node *endpoint
+	isUnproven := false
 	err := c.ReadCurrent(ctx, func() (isConclusive bool, _ error) {
-		list, listErr = c.listEventsOnce(ctx, query)
+		node = c.selectListNode()
+		list, listErr = c.listEventsOnce(context.WithValue(ctx, firstNodeKey{}, node.index), query)
 		problem, isProblem := errors.AsType[*Problem](listErr)
-		return !isProblem || problem.IsRemote || problem.Code != CodeNotReady, nil
+		isUnproven = isProblem && !problem.IsRemote && problem.Code == CodeNotReady
+		return !isUnproven, nil
 	})
+	if isUnproven || errors.Is(listErr, ErrInvalidResponse) {
+		node.falseListAt.Store(new(time.Now()))
+	}
 	return list, cmp.Or(listErr, err)
 }
 

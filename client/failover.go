@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -29,6 +30,8 @@ const (
 	maxAttemptsPerBackoff = 3
 	// failbackInterval separates the checks of the first node while another one is preferred.
 	failbackInterval = 5 * time.Second
+	// falseListSuspension outlasts the scan of a long backlog, all of whose pages must come from honest nodes.
+	falseListSuspension = time.Hour
 	// maxSubstituteBytes of open submissions, about 3,000 transfers/s, fill a node other than the first. It needs peers
 	// to attest their IDs, and one connection to another site carries only a few times that. See journal/lagging-node.md.
 	maxSubstituteBytes = 768 << 10
@@ -52,6 +55,8 @@ type endpoint struct {
 	answeredLateAt atomic.Pointer[time.Time]
 	// failedAt is the time of the last failed attempt, or nil.
 	failedAt atomic.Pointer[time.Time]
+	// falseListAt is the last time at which a list of events that was first requested from the node has failed its checks, or nil.
+	falseListAt atomic.Pointer[time.Time]
 	// openBytes is the size of the submissions that wait for the node's response.
 	openBytes atomic.Int64
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
@@ -98,6 +103,9 @@ func WithSingleInheritedAnswer(ctx context.Context) context.Context {
 	return context.WithValue(ctx, singleInheritedAnswerKey{}, true)
 }
 
+// firstNodeKey is the key of a context's value: the index at which its calls start.
+type firstNodeKey struct{}
+
 // permanentError ends a call without a retry.
 type permanentError struct{ error }
 
@@ -112,7 +120,11 @@ func (c *nodePool) retry(ctx context.Context, try func(*attempt) error) error {
 func (c *nodePool) retryWithThrottle(
 	ctx context.Context, retries *throttle.Throttle, cost float64, try func(*attempt) error,
 ) error {
-	nodeCount, index := len(c.endpoints), c.avoidFullSubstitute(c.selectFirstNode())
+	nodeCount := len(c.endpoints)
+	index, isSelected := ctx.Value(firstNodeKey{}).(int)
+	if !isSelected {
+		index = c.avoidFullSubstitute(c.selectFirstNode())
+	}
 	startedAt := time.Now()
 	var lastErr error
 	var retryDelay time.Duration
@@ -206,6 +218,19 @@ func (c *nodePool) selectFirstNode() int {
 		}
 	}
 	return int(index)
+}
+
+// selectListNode returns the node to ask for a list of events. An omission shows only on a later page, so no attempt fails over.
+// Instead, the lists avoid that node for falseListSuspension, and go to the one whose last failure is the oldest.
+func (c *nodePool) selectListNode() *endpoint {
+	if first := c.endpoints[c.selectFirstNode()]; !hasHappenedWithin(&first.falseListAt, falseListSuspension) {
+		return first
+	}
+	getFailureTime := func(node *endpoint) time.Time {
+		never := new(time.Time)
+		return slices.MaxFunc([]time.Time{*cmp.Or(node.falseListAt.Load(), never), *cmp.Or(node.failedAt.Load(), never)}, time.Time.Compare)
+	}
+	return slices.MinFunc(c.endpoints, func(left, right *endpoint) int { return getFailureTime(left).Compare(getFailureTime(right)) })
 }
 
 // avoidFullSubstitute replaces index by one of the next nodes if its node is not the first, and has maxSubstituteBytes open.

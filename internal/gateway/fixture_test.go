@@ -86,8 +86,8 @@ type testHub struct {
 	stopGateway func()
 }
 
-func (n *testNetwork) newClient(url string) *client.Client {
-	return testnet.Must(client.New(client.Config{URLs: []string{url}, Genesis: n.Genesis}))
+func (n *testNetwork) newClient(urls ...string) *client.Client {
+	return testnet.Must(client.New(client.Config{URLs: urls, Genesis: n.Genesis}))
 }
 
 func (n *testNetwork) startGateway(memberIndex int, edits ...func(*Config)) *testHub {

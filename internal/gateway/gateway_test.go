@@ -98,6 +98,25 @@ func TestGatewayDoesNotStartUnprotected(t *testing.T) {
 	requireError(err, "no member's owner or payment key")
 }
 
+func TestStartOutlastsFalseAnswersButNotARejectedToken(t *testing.T) {
+	n := startNetwork(t)
+	for status, isTemporary := range map[int]bool{http.StatusOK: true, http.StatusNotFound: true, http.StatusUnauthorized: false} {
+		var answerCount atomic.Int64
+		config := Config{Genesis: n.Genesis, Key: n.keys[0], Token: testToken, Logger: slog.New(slog.DiscardHandler)}
+		n.useProxy(func(response *http.Response) {
+			if response.Request.URL.Path == "/v1/registry" && answerCount.Add(1) <= 3 {
+				code := map[int]string{http.StatusNotFound: "not_found", http.StatusUnauthorized: "unauthorized"}[status]
+				response.Header.Del("Content-Length")
+				response.StatusCode, response.Body = status, io.NopCloser(strings.NewReader(fmt.Sprintf(`{"code": %q}`, code)))
+			}
+		})(&config)
+		if _, err := New(t.Context(), config); (err == nil) != isTemporary {
+			t.Errorf("after answers with the status %d, the start has returned %v", status, err)
+		}
+		config.Client.Close()
+	}
+}
+
 // publicListener reports an address that is not a loopback one.
 type publicListener struct{ net.Listener }
 

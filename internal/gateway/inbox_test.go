@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -15,6 +17,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/client"
+	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -82,6 +85,29 @@ func TestInboxFailsIfANodeChangesIt(t *testing.T) {
 	}
 }
 
+func TestInboxLeavesANodeThatOmitsEvents(t *testing.T) {
+	const eventCount = minEventsPerRead + 3
+	n := startNetwork(t)
+	n.sendItems(0, newTransfers("payment", 0, 1, eventCount)...)
+	omittingURL := n.startProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/events" {
+			editJSON(response, func(list *client.EntryList) { list.Entries = list.Entries[min(1, len(list.Entries)):] })
+		}
+	})
+	for _, parameters := range []string{"", "&limit=2"} {
+		hub := n.startGateway(1, func(config *Config) { config.Client = n.newClient(omittingURL, n.Nodes[0].API) })
+		nodetest.WaitUntil(t, func(context.Context) error {
+			if response := hub.getPath("/v1/inbox?cursor=" + parameters); response.status != http.StatusOK {
+				return errors.New(response.body)
+			}
+			return nil
+		})
+		if events, _ := hub.readEvents("", parameters, eventCount); len(events) != eventCount {
+			t.Errorf("the inbox has %d events, expected %d", len(events), eventCount)
+		}
+	}
+}
+
 // Any member can send the form of a return or a recall, and any bytes as details.
 func TestInboxTrustsNoClaimOfASender(t *testing.T) {
 	n := startNetwork(t)
@@ -124,6 +150,11 @@ func TestManyRecallsShareLookups(t *testing.T) {
 
 // useProxy makes a gateway reach the node through a proxy that calls edit with each response.
 func (n *testNetwork) useProxy(edit func(*http.Response)) func(*Config) {
+	proxyURL := n.startProxy(edit)
+	return func(config *Config) { config.Client = n.newClient(proxyURL) }
+}
+
+func (n *testNetwork) startProxy(edit func(*http.Response)) (proxyURL string) {
 	proxy := httputil.NewSingleHostReverseProxy(testnet.Must(url.Parse(n.Nodes[0].API)))
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
@@ -132,7 +163,7 @@ func (n *testNetwork) useProxy(edit func(*http.Response)) func(*Config) {
 	}
 	server := httptest.NewServer(proxy)
 	n.t.Cleanup(server.Close)
-	return func(config *Config) { config.Client = n.newClient(server.URL) }
+	return server.URL
 }
 
 func editJSON[T any](response *http.Response, edit func(*T)) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
 	"marlowe.example/marrow/internal/ledger"
@@ -46,6 +48,33 @@ func readMembers(ctx context.Context, read registryReader) (members []ledger.Mem
 	return members, err
 }
 
+// waitForMembers repeats readMembers once per slot while isNodeFault holds, until ctx ends.
+func (g *Gateway) waitForMembers(ctx context.Context, read registryReader) ([]ledger.Member, error) {
+	warning := rate.Sometimes{Interval: g.config.Timeout}
+	for {
+		members, err := readMembers(ctx, read)
+		if !isNodeFault(err) {
+			return members, err
+		}
+		warning.Do(func() {
+			g.config.Logger.Warn("the gateway waits for a node that proves the members' keys", "error", err)
+		})
+		select {
+		case <-time.After(g.config.Genesis.SlotDuration()):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
+}
+
+// isNodeFault reports a false answer or a refusal by a node or its proxy, unless that names a wrong setting or release of the gateway.
+func isNodeFault(err error) bool {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.IsRemote {
+		return !slices.Contains([]client.Code{client.CodeUnauthorized, client.CodeForbiddenOrigin, client.CodeClientTooOld}, problem.Code)
+	}
+	return errors.Is(err, client.ErrInvalidResponse) && !errors.Is(err, client.ErrOtherNetwork)
+}
+
 func canSign(member *ledger.Member, key types.PublicKey) bool {
 	return member.OwnerKey == key || slices.Contains(member.PaymentKeys, key)
 }
@@ -55,7 +84,7 @@ func canSign(member *ledger.Member, key types.PublicKey) bool {
 func (g *Gateway) identifyMember(ctx context.Context) error {
 	key := g.config.Key.PublicKey()
 	for _, read := range []registryReader{g.getForkClient().ReadRegistryOfAnyAge, g.config.Client.ReadRegistry} {
-		members, err := readMembers(ctx, read)
+		members, err := g.waitForMembers(ctx, read)
 		if err != nil {
 			return fmt.Errorf("read the members' keys: %w", err)
 		}
