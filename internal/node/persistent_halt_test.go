@@ -49,6 +49,7 @@ func TestRestoredMachineWithAPersistentStoreStaysHalted(t *testing.T) {
 	network.ConfirmDisk(t, 2)
 	network.ConfirmDisk(t, 3)
 	network.WaitForState(t, 3, client.StateActive)
+	settleTransfer(t, network, 3, "second branch")
 	stopFirstNode := startNodes(0)
 	nodetest.WaitUntil(t, func(ctx context.Context) error {
 		_, err := network.Clients[0].GetForkReport(ctx)
