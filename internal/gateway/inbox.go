@@ -20,6 +20,8 @@ const (
 	maxInboxPage     = 10_000
 	// minEventsPerRead lets a small page skip many of the member's own payments.
 	minEventsPerRead = 64
+	// maxEarlierReadsPerPage bounds the earlier events that the messages of one page quote. Each costs several round trips.
+	maxEarlierReadsPerPage = 256
 
 	cursorHeader = "Marrow-Cursor"
 	formatJSON   = "json"
@@ -130,21 +132,22 @@ func (g *Gateway) readInboxPage(ctx context.Context, query inboxQuery) (*InboxPa
 		return nil, err
 	}
 	page := &InboxPage{NextCursor: query.cursor, HasMore: list.NextCursor != ""}
+	converter := &eventConverter{Gateway: g, writesISO: query.format != formatJSON, shiftsByHeight: map[uint64]*indexShift{}}
 	var selected []*client.Event
 	for index := range list.Entries {
-		if len(selected) == query.limit {
+		if len(selected) == query.limit || converter.earlierReadCount == maxEarlierReadsPerPage {
 			page.HasMore = true
 			break
 		}
 		event := &list.Entries[index]
 		if page.NextCursor = event.GetResumeCursor(); classifyEvent(event, g.member) != "" {
 			selected = append(selected, event)
+			converter.registerEvent(event)
 		}
 	}
 	if !page.HasMore {
 		page.NextCursor = cmp.Or(list.ResumeCursor, page.NextCursor)
 	}
-	converter := &eventConverter{Gateway: g, writesISO: query.format != formatJSON, shiftsByHeight: map[uint64]uint64{}}
 	page.Events, err = converter.convertEvents(ctx, selected)
 	return page, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -29,9 +30,38 @@ type eventConverter struct {
 	*Gateway
 	writesISO bool
 	originals *semaphore.Weighted
-	// shiftsByHeight has the difference between the indexes of a block's events and those of its items.
-	// Only the goroutine of convertEvents uses it.
-	shiftsByHeight map[uint64]uint64
+	// earlierReadCount is the number of earlier events that the conversion of the registered ones reads.
+	earlierReadCount int
+	// shiftsByHeight has the first block of each registered event for which needsFirstCursor holds.
+	shiftsByHeight map[uint64]*indexShift
+}
+
+// indexShift is the difference between the indexes of a block's events and those of its items.
+type indexShift struct {
+	once  sync.Once
+	value uint64
+	err   error
+}
+
+// registerEvent must get each event before convertEvents does.
+func (c *eventConverter) registerEvent(event *client.Event) {
+	if c.needsFirstCursor(event) && c.shiftsByHeight[event.FirstHeight] == nil {
+		c.shiftsByHeight[event.FirstHeight] = new(indexShift)
+		c.earlierReadCount++
+	} else if c.writesISO && c.citesOriginal(event) {
+		c.earlierReadCount++
+	}
+}
+
+// citesOriginal reports whether event is a recall or a refusal of one, or claims to be a return.
+func (c *eventConverter) citesOriginal(event *client.Event) bool {
+	_, claimsReturn := (&types.Transfer{ID: event.ID, To: event.To, Memo: event.Memo}).ParseReturn()
+	return event.ItemKind.IsMessage() || (claimsReturn && classifyEvent(event, c.member) == EventPayment)
+}
+
+// needsFirstCursor reports whether the message of event quotes the MsgId with which the inbox has delivered its hold.
+func (c *eventConverter) needsFirstCursor(event *client.Event) bool {
+	return c.writesISO && event.To.Member == c.member && classifyEvent(event, c.member) == EventStatus
 }
 
 func (g *Gateway) newDetailsReader() *statement.DetailsReader {
@@ -52,8 +82,7 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 			results[index], err = c.convertEvent(ctx, event)
 			return err
 		}
-		_, claimsReturn := (&types.Transfer{ID: event.ID, To: event.To, Memo: event.Memo}).ParseReturn()
-		if event.ItemKind.IsMessage() || (claimsReturn && classifyEvent(event, c.member) == EventPayment) {
+		if c.citesOriginal(event) || c.needsFirstCursor(event) {
 			group.Go(convert)
 		} else {
 			err = convert()
@@ -213,7 +242,7 @@ func (c *eventConverter) buildNotice(
 		notice.Original, err = c.describeOriginal(ctx, original)
 	case converted.Type != EventStatus:
 		c.cacheDeliveredEvent(event)
-	case event.To.Member == c.member:
+	case c.needsFirstCursor(event):
 		notice.Original.MessageID, err = c.findFirstCursor(ctx, event)
 	}
 	return notice, err
@@ -247,16 +276,21 @@ func (g *Gateway) readItemEvent(ctx context.Context, name paymentName, height ui
 
 // findFirstCursor returns the cursor of the event with which the payment of the later event has opened.
 func (c *eventConverter) findFirstCursor(ctx context.Context, later *client.Event) (string, error) {
-	shift, isKnown := c.shiftsByHeight[later.FirstHeight]
-	if !isKnown {
-		first, err := c.readItemEvent(ctx, paymentName{later.From.Member, later.ID}, later.FirstHeight, later.FirstIndex)
-		if err != nil {
-			return "", err
-		}
-		shift = uint64(first.Index - later.FirstIndex)
-		c.shiftsByHeight[later.FirstHeight] = shift
+	shift := c.shiftsByHeight[later.FirstHeight]
+	shift.once.Do(func() { shift.value, shift.err = c.readIndexShift(ctx, later) })
+	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift.value, c.cursorSuffix}.String(), shift.err
+}
+
+func (c *eventConverter) readIndexShift(ctx context.Context, later *client.Event) (uint64, error) {
+	if err := c.originals.Acquire(ctx, 1); err != nil {
+		return 0, err
 	}
-	return eventPosition{later.FirstHeight, uint64(later.FirstIndex) + shift, c.cursorSuffix}.String(), nil
+	defer c.originals.Release(1)
+	first, err := c.readItemEvent(ctx, paymentName{later.From.Member, later.ID}, later.FirstHeight, later.FirstIndex)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(first.Index - later.FirstIndex), nil
 }
 
 // describeOriginal is readPayment within the limit of one page.

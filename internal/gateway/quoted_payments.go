@@ -73,8 +73,9 @@ type paymentFinder struct {
 	*Gateway
 	quotation *quotation
 	// found is the candidate that agrees, and mismatched the first that does not, for the cause mismatch.
-	found, mismatched paymentName
-	mismatch          error
+	found, mismatched  paymentName
+	mismatch           error
+	isSearchIncomplete bool
 }
 
 // findQuotedPayment returns the payment that agrees with q. With an error, the name is zero or that of a payment that does not.
@@ -100,6 +101,9 @@ func (g *Gateway) findQuotedPayment(ctx context.Context, q *quotation) (paymentN
 	case payer == "":
 		return paymentName{}, client.NewProblem(client.CodeNotFound,
 			"the directory lists neither the recipient %.64q nor the debtor: add a row, or quote the MsgId of the inbox's pacs.008", q.InstructedAgent)
+	case f.isSearchIncomplete:
+		return paymentName{}, client.NewProblem(client.CodeNotFound,
+			"no ID of member %q follows from these references so far, and the search has not covered its period: quote the UETR, or the MsgId of the inbox", payer)
 	}
 	return paymentName{}, client.NewProblem(client.CodeNotFound, "no final block has a payment of member %q with these references so far", payer)
 }
@@ -145,6 +149,7 @@ func (f *paymentFinder) checkReferencedPayments(ctx context.Context, payer strin
 		return err
 	}
 	match, err := f.quotationSearches.submitInput(ctx, quotationSearch{f.quotation, payer})
+	f.isSearchIncomplete = match.isIncomplete
 	if err = cmp.Or(err, match.err); err == nil && match.id != "" {
 		_, err = f.checkPayment(ctx, paymentName{payer, match.id})
 	}

@@ -15,9 +15,11 @@ import (
 
 const (
 	// A search for a reference reads at most maxSearchedEvents, by default from defaultSearchPeriod ago.
-	maxSearchedEvents   = 100_000
-	defaultSearchPeriod = 24 * time.Hour
-	maxListedMatches    = 20
+	// It starts no page after 1/searchTimeoutDivisor of Config.Timeout, because a repeat would time out too.
+	maxSearchedEvents    = 100_000
+	searchTimeoutDivisor = 2
+	defaultSearchPeriod  = 24 * time.Hour
+	maxListedMatches     = 20
 )
 
 // codeAmbiguousReference reports that several payments have a reference.
@@ -67,7 +69,7 @@ func (g *Gateway) scanPayments(
 		return err
 	}
 	defer g.searches.Release()
-	reader := g.newDetailsReader()
+	reader, endTime := g.newDetailsReader(), time.Now().Add(g.config.Timeout/searchTimeoutDivisor)
 	for eventCount := 0; ; {
 		page, err := g.config.Client.ListEventsBackward(ctx, query)
 		if err != nil {
@@ -78,8 +80,7 @@ func (g *Gateway) scanPayments(
 			if eventCount++; event.BlockTime.Before(from) {
 				return nil
 			} else if eventCount > maxSearchedEvents {
-				return incompleteSearchError{fmt.Errorf("no payment has this ID so far. The search for another reference has "+
-					"ended after %d events, at %s: pass that time as to", maxSearchedEvents, event.BlockTime.Add(time.Millisecond).Format(time.RFC3339Nano))}
+				return newTruncatedSearchError(maxSearchedEvents, event)
 			} else if !event.HasItem() || event.ItemKind.IsMessage() || !slices.Contains(payers, event.From.Member) {
 				continue
 			}
@@ -91,8 +92,16 @@ func (g *Gateway) scanPayments(
 		}
 		if query.Cursor = page.NextCursor; query.Cursor == "" {
 			return nil
+		} else if len(page.Entries) > 0 && time.Now().After(endTime) {
+			return newTruncatedSearchError(eventCount, &page.Entries[len(page.Entries)-1])
 		}
 	}
+}
+
+// newTruncatedSearchError describes a search that has read all blocks after that of lastEvent.
+func newTruncatedSearchError(eventCount int, lastEvent *client.Event) error {
+	return incompleteSearchError{fmt.Errorf("no payment has this ID so far. The search for another reference has "+
+		"ended after %d events, at %s: pass that time as to", eventCount, lastEvent.BlockTime.Add(time.Millisecond).Format(time.RFC3339Nano))}
 }
 
 // quotationSearch asks for the payment of payer that agrees with a quotation.
@@ -105,6 +114,8 @@ type quotationSearch struct {
 type searchMatch struct {
 	id  string
 	err error
+	// isIncomplete is set if the search has ended before its period.
+	isIncomplete bool
 }
 
 // isSpecific reports whether a payment that agrees with q is the only one, also outside the period of a search.
@@ -145,7 +156,7 @@ func (g *Gateway) searchQuotations(searches []quotationSearch) ([]searchMatch, e
 	_, isIncomplete := errors.AsType[incompleteSearchError](err)
 	matches := make([]searchMatch, len(searches))
 	for index, ids := range idLists {
-		if len(ids) > 1 {
+		if matches[index].isIncomplete = isIncomplete; len(ids) > 1 {
 			matches[index].err = client.NewProblem(codeAmbiguousReference, "the payments %q agree with the message: quote the UETR, or the MsgId of the inbox", ids)
 		} else if !isIncomplete || searches[index].isSpecific() {
 			matches[index].id = cmp.Or(ids...)
