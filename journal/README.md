@@ -409,6 +409,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Half of an all-or-nothing transaction was repaid](repay-splits-atomic-transaction.md)
 - [`genesis repay` waited without end, although no shortfall was listed](repay-waited-without-a-shortfall.md)
 - [`genesis repay` paid a pain.001 that had been repeated](repayment-of-a-repeated-pain-001.md)
+- [`genesis repay` paid a repeat that had a new UETR and TxId](repayment-under-new-bank-references.md)
 - [`genesis repay` paid a transfer that its member had repeated](repayment-under-a-new-id.md)
 - [A discarded rejection blocked a return on the successor](return-blocked-by-a-discarded-rejection.md)
 - [A successor refused every payment with an old EndToEndId](reused-end-to-end-id-on-a-successor.md)
@@ -618,6 +619,9 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A repeated command of an earlier release got `id_conflict`](released-operation-called-a-conflict.md)
 - [A transfer of commit 3c61a0d confirmed a similar payment](released-tag-confirmed-a-similar-payment.md)
 - [A transfer of commit 3c61a0d still confirmed a payment with other details](released-transfer-confirmed-other-details.md)
+- [An inbox page and a search never finished](reads-that-outlast-the-timeout.md)
+- [A reordered pacs.004 without RtrIds was paid twice](reordered-returns-without-ids.md)
+- [A resent payment with only an InstrId was rejected](resend-with-only-an-instruction-id.md)
 - [A resent message was rejected although its payment had settled](resent-messages.md)
 - [A resent pacs.004 without an RtrId was paid twice](resent-return-without-an-id.md)
 - [A settled return was refused after its key was removed](return-refused-after-key-removal.md)

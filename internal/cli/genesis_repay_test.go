@@ -157,7 +157,10 @@ func TestRepaySkipsAPaymentWhoseSecondaryIDIsUsed(t *testing.T) {
 
 func TestRepaySkipsATransferThatWasRepeatedUnderANewID(t *testing.T) {
 	const tag = "#11111111#22222222/33333333"
-	for _, memos := range [][2]string{{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}, {"#11111111/33333333", "#44444444/55555555"}} {
+	for _, memos := range [][2]string{
+		{"", ""}, {"Invoice 7", "Invoice 7, second attempt"}, {tag, ""}, {"", tag}, {"#11111111/33333333", "#44444444/55555555"},
+		{tag, "#11111111#44444444/55555555"},
+	} {
 		t.Run(fmt.Sprint(memos), func(t *testing.T) {
 			discarded, repeated := apitest.NewTransfer("invoice", 5), apitest.NewTransfer("invoice-again", 5)
 			discarded.Memo, repeated.Memo = memos[0], memos[1]

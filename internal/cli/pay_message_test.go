@@ -46,7 +46,11 @@ func TestNewExportIsADuplicate(t *testing.T) {
 			f, flags := newPayingFixture(t)
 			first, second := formatPacs008("first", exports[0]), formatPacs008("second", exports[1])
 			f.requireStatuses(first, flags, "ACSC")
-			if report := f.requireStatuses(second, flags, duplicate); !strings.Contains(report, "at height 2") {
+			expected := duplicate
+			if name == "only an InstrId" {
+				expected = "PDNG/NARR" // It may be a resend of the settled payment.
+			}
+			if report := f.requireStatuses(second, flags, expected); !strings.Contains(report, "at height 2") {
 				t.Errorf("the report lacks the height of the first payment:\n%s", report)
 			}
 			if err := f.sendMessage(second, flags, true); err == nil || app.GetExitCode(err) != app.ExitFailure {

@@ -54,11 +54,11 @@ func TestConcurrentRenumberedFileIsNotPaidAgain(t *testing.T) {
 	})
 }
 
-func TestRepaySkipsAPaymentThatWasRepeatedUnderNewBankReferences(t *testing.T) {
-	const title = "`genesis repay` misses a repeat under new bank references."
+func TestRepaySkipsAPaymentThatWasRepeatedUnderNewBankReferencesAndADate(t *testing.T) {
+	const title = "`genesis repay` misses a repeat with new bank references and a new date."
 	knownissue.ExpectFailure(t, title, doublePaymentText, func(t *testing.T) {
 		discarded, repeated := apitest.NewTransfer("first-uetr", 900_00), apitest.NewTransfer("second-uetr", 900_00)
-		discarded.Memo, repeated.Memo = "#11111111#22222222/33333333", "#11111111#44444444/55555555"
+		discarded.Memo, repeated.Memo = "#11111111#22222222/33333333", "#66666666#44444444/55555555"
 		f, runRepay := prepareRepayments(t, discarded)
 		testnet.Must(f.node.Client.Pay(t.Context(), f.network.MemberKeys[0], []types.Transfer{repeated}, nil))
 		t.Log(runRepay())

@@ -35,15 +35,13 @@ func (g *Gateway) handleActionMessage(ctx context.Context, w http.ResponseWriter
 	}
 	// A message whose payments cannot all be named is refused before anything is sent.
 	actions, reported := make([]action, len(request.Actions)), make([]iso20022.Result, len(request.Actions))
-	ids := make([]string, len(actions))
 	for index := range actions {
-		source := &request.Actions[index]
-		if actions[index], err = g.convertAction(request.Kind, source); err != nil {
+		if actions[index], err = g.convertAction(request.Kind, &request.Actions[index]); err != nil {
 			return err
 		}
-		if ids[index] = source.ID; source.HasDefaultID {
-			actions[index].messageNames = ids
-		}
+	}
+	if request.Kind == iso20022.KindReturn {
+		setMessageNames(actions, request.Actions)
 	}
 	results := make([]run.Result, len(actions))
 	forEachConcurrently(len(actions), func(index int) {
@@ -108,7 +106,9 @@ func (g *Gateway) answerAction(ctx context.Context, a action, source *iso20022.A
 func (g *Gateway) performMessageAction(ctx context.Context, a action, options answerOptions) (result run.Result, _ iso20022.Result) {
 	var err error
 	if a.kind == nil {
-		result, err = g.lookUpLatest(ctx, a.payment, options)
+		if result, err = g.lookUpLatest(ctx, a.payment, options); err == nil && run.MayRejectResend(result.Receipt) {
+			return result, iso20022.Result{Status: types.StatusPending, Reason: "the payment repeats one of another message, and may be its resend: ask for that one"}
+		}
 	} else if result, err = g.performAction(ctx, a); a.kind == actionRecall && result.Status == types.StatusQueued {
 		// A cancellation request for a payment that still waits for funds needs no consent.
 		a.kind, a.reason = actionCancel, types.ReasonCode{}

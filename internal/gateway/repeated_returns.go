@@ -9,6 +9,22 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// setMessageNames gives each return with a default ID the names of its message's returns that quote the same payment.
+// A default ID is a position, which another payment's return can have when the message is resent.
+func setMessageNames(actions []action, sources []iso20022.Action) {
+	keys, namesByKey := make([]string, len(sources)), map[string][]string{}
+	for index := range sources {
+		source := &sources[index]
+		keys[index] = fmt.Sprintf("%q %q %q %q %v", source.References, source.OriginalMessageID, source.ClearingReference, source.InstructedAgent, source.Debtor)
+		namesByKey[keys[index]] = append(namesByKey[keys[index]], source.ID)
+	}
+	for index := range sources {
+		if sources[index].HasDefaultID {
+			actions[index].messageNames = namesByKey[keys[index]]
+		}
+	}
+}
+
 // refuseRepeatedReturns reports each return on the ledger for only the first transaction of a pacs.004 that names it.
 // Two transactions with one RtrId for one payment are one return, so a second ACSC would confirm money that has not moved.
 func refuseRepeatedReturns(actions []action, results []run.Result, reported []iso20022.Result) {

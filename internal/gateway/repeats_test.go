@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment"
 	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/internal/testing/knownissue"
@@ -178,9 +179,38 @@ func TestEmptyValueIsRefusedOnEveryRoute(t *testing.T) {
 }
 
 func TestResentPaymentWithOnlyAnInstructionIDIsNotRejected(t *testing.T) {
-	knownissue.ExpectFailure(t, "A resent payment with only an `InstrId` is rejected", `codes are "RJCT AM05"`, func(t *testing.T) {
-		hub, payment := startNetwork(t).startGateway(0), testPayment{references: "<InstrId>1</InstrId>", amount: "1", to: "member1/0"}
-		hub.postPayment(formatCreditTransfer("first", payment)).requireCodes(http.StatusOK, "ACSC")
-		hub.postPayment(formatCreditTransfer("second", payment)).requireCodes(http.StatusOK, "ACSC")
-	})
+	n := startNetwork(t)
+	hub := n.startGateway(0)
+	resent, other := testPayment{references: "<InstrId>1</InstrId>", amount: "1", to: "member1/0"}, newNumberedPayment(2, "10", "member1/0")
+	// The ledger rejects a copy that is in the block of the first. A node refuses a later one.
+	var transactions [][]byte
+	for _, messageID := range []string{"first", "concurrent"} {
+		file := testnet.Must(payment.ParseMessage([]byte(formatCreditTransfer(messageID, resent)), hub.gateway.fileOptions))
+		transaction := types.Transaction{Member: "member0", Expiry: time.Now().Add(client.DefaultLifetime), Transfers: file.Transfers}
+		transactions = append(transactions, testnet.Must(transaction.Sign(n.Genesis.Hash(), n.keys[0])))
+	}
+	results := testnet.Must(n.newClient(n.Nodes[0].API).SubmitAndWait(t.Context(), transactions...))
+	settledID, rejectedID := "first", "concurrent"
+	if results[0].Outcomes[0].Status != types.StatusSettled {
+		settledID, rejectedID = rejectedID, settledID
+	}
+	for _, messageID := range []string{rejectedID, "later"} {
+		hub.postPayment(formatCreditTransfer(messageID, resent)).requireCodes(http.StatusConflict, "PDNG NARR").requireAnswer(http.StatusConflict, "was settled at height")
+		hub.postPayment(formatCreditTransfer(messageID, resent, other)).requireCodes(http.StatusConflict, "PDNG NARR ACSC")
+		hub.postPayment(formatStatusRequest(quoteMessage(messageID)+"<OrgnlInstrId>1</OrgnlInstrId>")).requireAnswer(http.StatusOK, "<TxSts>PDNG<")
+	}
+	hub.postPayment(formatCreditTransfer(settledID, resent)).requireCodes(http.StatusOK, "ACSC")
+	hub.requireBalance("member0/1", "99999989.00", "0.00")
+}
+
+func TestReorderedReturnsWithoutIDsAreNotPaidAgain(t *testing.T) {
+	n := startNetwork(t)
+	payer, payee := n.startGateway(0), n.startGateway(1)
+	payer.postPayment(formatCreditTransfer("m", newNumberedPayment(0, "100", "member1/0"), newNumberedPayment(1, "100", "member1/0"))).requireCodes(http.StatusOK, "ACSC ACSC")
+	formatPartialReturn := func(number int) string {
+		return formatReturn("NOTPROVIDED", formatReferences("Orgnl", number)+formatClearingMember("MRW", "member0"), "10")
+	}
+	payee.postPayment(formatTransactions("TxInf", formatPartialReturn(0), formatPartialReturn(1))).requireCodes(http.StatusOK, "ACSC ACSC")
+	payee.postPayment(formatTransactions("TxInf", formatPartialReturn(1), formatPartialReturn(0))).requireCodes(http.StatusOK, "PDNG NARR PDNG NARR")
+	payer.requireBalance("member0/1", "99999820.00", "0.00")
 }

@@ -18,16 +18,31 @@ const ReasonPaidUnderOtherID = "paid_under_other_id"
 type paymentKey struct {
 	to     types.Account
 	amount string
-	// hasBankReference is set for a payment of a message with a UETR or a TxId, as a hub sends many of one amount.
+	// hasBankReference is set for a payment of a message with a UETR or a TxId. A hub sends many of one amount,
+	// so two of those are compared by contentHash too.
 	hasBankReference bool
+	contentHash      string
 }
 
-func newPaymentKey(to types.Account, amount, memo string) paymentKey {
-	return paymentKey{to, amount, identity.HasBankReference(memo)}
+// listPaidKeys returns the keys under which a payment on the successor can repeat a discarded transfer.
+func listPaidKeys(to types.Account, amount, memo string) []paymentKey {
+	if !identity.HasBankReference(memo) {
+		return []paymentKey{{to, amount, false, ""}}
+	}
+	return []paymentKey{{to, amount, true, ""}, {to, amount, true, identity.ParseContentHash(memo)}}
+}
+
+// listRepeatKeys returns the two keys that a repeat of a discarded transfer can have.
+func listRepeatKeys(to types.Account, amount, memo string) []paymentKey {
+	keys := []paymentKey{{to, amount, false, ""}, {to, amount, true, ""}}
+	if identity.HasBankReference(memo) {
+		keys[1].contentHash = identity.ParseContentHash(memo)
+	}
+	return keys
 }
 
 // refusePaidUnderOtherIDs adds to refusals each unconfirmed remaining transfer whose payee and amount the member
-// has paid on the successor, other than by a repayment or a return. It does not compare two payments with bank references.
+// has paid on the successor, other than by a repayment or a return.
 func (r *Repayment) refusePaidUnderOtherIDs(ctx context.Context) error {
 	transfers := slices.DeleteFunc(r.ListRemaining(), func(transfer types.Transfer) bool { return r.config.ConfirmedIDs[transfer.ID] })
 	if len(transfers) == 0 {
@@ -35,8 +50,7 @@ func (r *Repayment) refusePaidUnderOtherIDs(ctx context.Context) error {
 	}
 	otherIDs := map[paymentKey]string{}
 	listKeys := func(transfer *types.Transfer) []paymentKey {
-		key := newPaymentKey(transfer.To, types.FormatAmount(transfer.Amount, r.config.Genesis.Decimals), transfer.Memo)
-		return []paymentKey{{key.to, key.amount, false}, {key.to, key.amount, !key.hasBankReference}}
+		return listRepeatKeys(transfer.To, types.FormatAmount(transfer.Amount, r.config.Genesis.Decimals), transfer.Memo)
 	}
 	for index := range transfers {
 		for _, key := range listKeys(&transfers[index]) {
@@ -45,11 +59,12 @@ func (r *Repayment) refusePaidUnderOtherIDs(ctx context.Context) error {
 	}
 	if err := r.visitPayments(ctx, func(entry *client.Entry) error {
 		r.config.OnProgress()
-		key := newPaymentKey(entry.To, entry.Amount, entry.Memo)
-		if _, isListed := otherIDs[key]; isListed && entry.From.Member == r.config.Member && !r.isRepaymentID[entry.ID] {
-			paid := types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Memo: entry.Memo}
-			if _, isReturn := paid.ParseReturn(); !isReturn {
-				otherIDs[key] = entry.ID
+		for _, key := range listPaidKeys(entry.To, entry.Amount, entry.Memo) {
+			if _, isListed := otherIDs[key]; isListed && entry.From.Member == r.config.Member && !r.isRepaymentID[entry.ID] {
+				paid := types.Transfer{ID: entry.ID, From: entry.From, To: entry.To, Memo: entry.Memo}
+				if _, isReturn := paid.ParseReturn(); !isReturn {
+					otherIDs[key] = entry.ID
+				}
 			}
 		}
 		return nil

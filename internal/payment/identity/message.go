@@ -30,8 +30,9 @@ const (
 )
 
 var (
-	memoPattern   = regexp.MustCompile(`^((?:#[0-9a-f]{8}){1,2})/([0-9a-f]{8})$`)
-	digestPattern = regexp.MustCompile(`^#[0-9a-f]{32}$`)
+	memoPattern           = regexp.MustCompile(`^((?:#[0-9a-f]{8}){1,2})/([0-9a-f]{8})$`)
+	messageBoundIDPattern = regexp.MustCompile(`#[0-9a-f]{8}$`)
+	digestPattern         = regexp.MustCompile(`^#[0-9a-f]{32}$`)
 
 	errNoReference = errors.New("each of UETR, TxId, EndToEndId and InstrId is missing or NOTPROVIDED, " +
 		"and only a unique id prevents a second payment: supply one")
@@ -154,6 +155,18 @@ func ParseMemo(memo string) (tag, messageHash string) {
 		return match[1], match[2]
 	}
 	return "", ""
+}
+
+// ParseContentHash returns the first hash of the tag in memo, or "". It covers no UETR, TxId or header.
+func ParseContentHash(memo string) string {
+	tag, _ := ParseMemo(memo)
+	return tag[:min(len(tag), len("#")+2*shortHashBytes)]
+}
+
+// DependsOnMessageID reports whether id and memo are those of an Identity whose payment has only an InstrId.
+func DependsOnMessageID(id, memo string) bool {
+	tag, _ := ParseMemo(memo)
+	return tag != "" && !HasBankReference(memo) && messageBoundIDPattern.MatchString(id)
 }
 
 // HasBankReference reports whether memo is that of an Identity whose payment has a UETR or a TxId.

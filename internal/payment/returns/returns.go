@@ -37,7 +37,7 @@ type Request struct {
 	// Name identifies the return among those of the payment. Without one, Amount does.
 	Name string
 	// MessageNames is nil unless Name is derived from the header of a message, and so changes if that is resent with
-	// a new one. It then has the names of all returns of that message.
+	// a new one. It then has the names of that message's returns of the payment.
 	MessageNames []string
 }
 

@@ -38,7 +38,7 @@ func (r *Run) checkSecondaryIDs(ctx context.Context, indexes []int) error {
 			case receipt != nil && hasOwnOutcome[receipt.ID] && slices.Contains(r.RelatedIDs[receipt.ID], identity.RelatedID{ID: lookup.ID}):
 				removeSecondaryID(transfer, lookup.ID)
 			case receipt != nil:
-				r.Results[index] = newDuplicate(describeRepeat(transfer, lookup.ID, describeReceipt(receipt)))
+				r.Results[index] = newRepeatResult(transfer, lookup.ID, receipt)
 				return nil
 			default:
 				r.Results[index] = newRefusal(ReasonPruned,
@@ -99,6 +99,34 @@ func (r *Run) omitConfirmedID(index int, secondaryID string) (isOmitted bool) {
 
 func removeSecondaryID(transfer *types.Transfer, secondaryID string) {
 	transfer.SecondaryIDs[slices.Index(transfer.SecondaryIDs[:], secondaryID)] = ""
+}
+
+// newRepeatResult returns the result of transfer, whose secondaryID the payment of original has used.
+//
+// A payment with only an InstrId has a new ID under each MsgId, so nothing tells its resend from an equal payment. A rejection
+// would make a sender issue a settled payment again, and a confirmation could confirm an unpaid one. So it stays pending.
+func newRepeatResult(transfer *types.Transfer, secondaryID string, original *types.Receipt) Result {
+	tag, messageHash := identity.ParseMemo(transfer.Memo)
+	paidTag, paidMessageHash := identity.ParseMemo(original.Memo)
+	if tag == paidTag && messageHash != paidMessageHash && identity.DependsOnMessageID(transfer.ID, transfer.Memo) {
+		return newRefusal(ReasonDuplicate, fmt.Errorf("the payment equals %s, and may be its resend; %s", describeReceipt(original), confirmationRemedy))
+	}
+	return newDuplicate(describeRepeat(transfer, secondaryID, describeReceipt(original)))
+}
+
+// MayRejectResend reports whether receipt, which may be nil, may reject the resend that newRepeatResult describes.
+func MayRejectResend(receipt *types.Receipt) bool {
+	return receipt != nil && receipt.Reason == ReasonDuplicate && identity.DependsOnMessageID(receipt.ID, receipt.Memo)
+}
+
+// listRejectedResends returns the indexes of the transfers whose own receipts may reject such a resend.
+func (r *Run) listRejectedResends() (indexes []int) {
+	for index := range r.Results {
+		if transfer := &r.Transfers[index]; r.Results[index].Reason == ReasonDuplicate && identity.DependsOnMessageID(transfer.ID, transfer.Memo) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 // describeRepeat returns the cause for transfer, whose secondaryID is that of original.

@@ -53,6 +53,9 @@ func (r *Run) CheckPayments(ctx context.Context) error {
 	if err := r.checkIDs(ctx, indexes); err != nil {
 		return err
 	}
+	if err := r.explainContested(ctx, r.listRejectedResends()); err != nil {
+		return err
+	}
 	if r.IsTable() {
 		if err := r.checkRowIDs(ctx, r.selectUndecided(indexes)); err != nil {
 			return err
@@ -206,8 +209,13 @@ func (r *Run) explainContested(ctx context.Context, indexes []int) error {
 			*result = r.compareReceipt(index, receipt)
 		}
 		for _, lookup := range lookups[1:] {
-			if lookup.Receipt != nil && result.Reason == ReasonDuplicate && lookup.Receipt.ID != lookups[0].ID {
-				result.Cause, result.IsDuplicate = describeRepeat(&r.Transfers[index], lookup.ID, describeReceipt(lookup.Receipt)), true
+			if lookup.Receipt == nil || result.Reason != ReasonDuplicate || lookup.Receipt.ID == lookups[0].ID {
+				continue
+			} else if repeat := newRepeatResult(&r.Transfers[index], lookup.ID, lookup.Receipt); !repeat.IsDuplicate {
+				*result = repeat
+				break
+			} else {
+				result.Cause, result.IsDuplicate = repeat.Cause, true
 			}
 		}
 		return nil

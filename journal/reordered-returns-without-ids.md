@@ -1,0 +1,11 @@
+# A reordered pacs.004 without RtrIds was paid twice
+
+**Found by** an independent tester, who read [the rule for such returns](resent-return-without-an-id.md). A hub resent a pacs.004 with partial returns of two payments under its `MsgId`, in another order. Both were paid again.
+
+**Cause.** A default name is a position in the message. The check exempted an earlier return with any name of the message, although that position now belonged to another payment's return.
+
+**Fix.** It exempts only the names of the transactions that quote the same payment. The resend gets `PDNG`.
+
+**Cost.** Two equal returns of one payment, without `RtrId`s, must quote it in the same way. Otherwise the later one gets `PDNG`.
+
+**Test.** `TestReorderedReturnsWithoutIDsAreNotPaidAgain`.
