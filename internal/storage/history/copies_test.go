@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"maps"
 	"strings"
 	"testing"
@@ -87,6 +88,24 @@ func TestReadBackStateOfVersion1KeepsItsStoreAndHeights(t *testing.T) {
 		requireNoError(t, n.remote.readBack.checkStore(n.remote.readBack.state.heights))
 		if actual, canAttest := n.GetAttestation(); actual != expected || !canAttest {
 			t.Errorf("the attestation is %+v and valid: %t, expected %+v", actual, canAttest, expected)
+		}
+	}
+}
+
+func TestReadBackStateIsReadableAsVersion1AndKeepsAllFields(t *testing.T) {
+	t.Parallel()
+	c := newArchiveCluster(t, newBucket())
+	c.advanceTo(chainLength)
+	for _, n := range c.nodes[:2] {
+		expected := n.remote.readBack.state
+		payload, err := recordlog.ReadFile(n.disk, n.joinPath(readBackName), recordlog.Format{Name: readBackFormat.Name, Version: 1})
+		if err != nil || !bytes.Equal(payload, codec.Encode((*diskCopy)(&expected))) {
+			t.Errorf("a reader of version 1 gets %x and the error %v, expected the fields of %+v", payload, err, expected)
+		}
+		n.reopenIndex()
+		requireNoError(t, n.remote.readBack.loadState())
+		if actual := n.remote.readBack.state; !bytes.Equal(codec.Encode(&actual), codec.Encode(&expected)) {
+			t.Errorf("the loaded state is %+v, expected %+v", actual, expected)
 		}
 	}
 }

@@ -23,13 +23,9 @@ import (
 // readBackName is the file of a readBackState. Without it, the node reads all blocks again.
 const readBackName = "read-back"
 
-var readBackFormat = recordlog.Format{
-	Name: "marrow-read-back", Version: 2, IsReplaceable: true,
-	// Version 1 has neither a generation nor a location.
-	Migrations: map[uint32]recordlog.Migration{1: func(payload []byte) ([]byte, error) {
-		return slices.Concat(payload, make([]byte, 8+len(types.Hash{}))), nil
-	}},
-}
+// readBackFormat has two records: a diskCopy, and then the whole readBackState. Commit 6412435f
+// reads and writes only the first, so a node can go back to that release.
+var readBackFormat = recordlog.Format{Name: "marrow-read-back", Version: 1, IsReplaceable: true}
 
 // readBackState has the heights that an archive node has read back from the store with an ID.
 type readBackState struct {
@@ -107,16 +103,35 @@ func (r *readBack) setState(state readBackState, isStoreReadable bool) {
 }
 
 func (r *readBack) loadState() error {
-	encoded, err := recordlog.ReadFile(r.fs, r.joinPath(readBackName), readBackFormat)
+	file, err := recordlog.OpenReadOnly(r.fs, r.joinPath(readBackName), readBackFormat)
+	if err == nil {
+		err = errors.Join(file.Scan(recordlog.FirstOffset, func(location recordlog.Location, payload []byte) error {
+			var stored readBackState
+			var decodeErr error
+			if location.Offset == recordlog.FirstOffset {
+				decodeErr = codec.Decode(payload, (*diskCopy)(&stored))
+			} else {
+				decodeErr = codec.Decode(payload, &stored)
+			}
+			if decodeErr == nil {
+				r.setState(stored, false)
+			}
+			return nil
+		}), file.Close())
+	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged) {
 		return err
 	}
-	var stored readBackState
-	if err == nil && codec.Decode(encoded, &stored) == nil {
-		r.setState(stored, false)
-	}
 	r.isLoaded.Store(true)
 	return nil
+}
+
+func (r *readBack) writeState(state *readBackState) error {
+	return recordlog.Replace(r.fs, r.joinPath(readBackName), readBackFormat, func(file *recordlog.Log) error {
+		_, firstErr := file.Append(codec.Encode((*diskCopy)(state)))
+		_, err := file.Append(codec.Encode(state))
+		return cmp.Or(firstErr, err)
+	})
 }
 
 // checkStore saves the heights that the node has read, or none if the store is another one than before the reads.
@@ -132,7 +147,7 @@ func (r *readBack) checkStore(heights interval.Set) error {
 		current.heights = heights
 	}
 	if !bytes.Equal(codec.Encode(&current), codec.Encode(&previous)) {
-		err = recordlog.WriteFile(r.fs, r.joinPath(readBackName), readBackFormat, codec.Encode(&current))
+		err = r.writeState(&current)
 	}
 	if err != nil {
 		// A node whose disk is full must still withdraw blocks.
