@@ -68,14 +68,14 @@ func (s *Slasher) openIndex() (err error) {
 	if err = errors.Join(err, pagesErr); err != nil {
 		return err
 	}
-	var logOffset uint64
+	s.loadedLogOffset = 0
 	// Most summaries are superseded, so all checkpoints share one decoding buffer.
 	record := new(checkpoint)
 	err = s.manifest.Scan(0, func(_ recordlog.Location, payload []byte) error {
 		if err := decodeStored(payload, record); err != nil {
 			return err
 		}
-		logOffset = record.logOffset
+		s.loadedLogOffset = record.logOffset
 		return s.loadCheckpoint(record)
 	})
 	if err != nil {
@@ -85,7 +85,7 @@ func (s *Slasher) openIndex() (err error) {
 	for _, links := range s.index.byValidator {
 		links.sortPages()
 	}
-	return scanValues(s.votes.file, logOffset, s.replayRecord)
+	return scanValues(s.votes.file, s.loadedLogOffset, s.replayRecord)
 }
 
 // replayRecord indexes a record that is already in the vote log.

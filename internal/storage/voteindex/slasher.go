@@ -62,6 +62,8 @@ type Slasher struct {
 	manifest                                *recordlog.Log
 	checkpointCount                         uint64
 	uncheckpointedCount, checkpointInterval int
+	// loadedLogOffset is the logOffset of the last checkpoint that openIndex has read.
+	loadedLogOffset uint64
 
 	pendingLog *recordlog.Log
 	pool       evidencePool
@@ -97,8 +99,10 @@ func (s *Slasher) openFiles() (err error) {
 	}
 	if err = s.openIndex(); errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, recordlog.ErrFormatMismatch) {
 		return s.rebuildIndex(err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.votes.discardTornTail(s.loadedLogOffset)
 }
 
 func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+fileExtension) }
