@@ -79,3 +79,21 @@ func TestBackupOfDamagedDataFailsButCanBeRestored(t *testing.T) {
 	c.requireSubstrings(c.runMarrow(0, "restore backup --home restored").stdout, "Damage:")
 	c.runMarrow(2, "restore backup")
 }
+
+func TestBackupThatLacksBlocksFailsButCanBeRestored(t *testing.T) {
+	c := startCluster(t, 1)
+	homeDirectory := c.network.Nodes[0].Home
+	c.waitForFinalizedHeight(0)
+	c.runMarrow(0, "backup early --home", homeDirectory)
+	for range 3 {
+		c.waitForFinalizedHeight(0)
+	}
+	c.writeFile("checkpoint.json", c.runMarrow(0, "checkpoint").stdout)
+	c.runMarrow(0, "restore early --home behind --checkpoint checkpoint.json")
+
+	const warning = "the blocks after height"
+	c.requireSubstrings(c.runMarrow(3, "backup backup --home behind").stderr, warning)
+	c.requireSubstrings(c.runMarrow(3, "restore backup --verify-only").stderr, warning)
+	c.requireSubstrings(c.runMarrow(0, "restore backup --home restored").stderr, warning)
+	c.runMarrow(0, "backup keys --skip-data --home behind")
+}

@@ -138,7 +138,7 @@ func newBackupProgress(a *app.App) backup.ProgressFunc {
 func formatMegabytes(sizeBytes int64) string { return fmt.Sprintf("%.2f MB", float64(sizeBytes)/1e6) }
 
 func printBackup(a *app.App, title string, manifest *backup.Manifest, warnings, replaced []string) error {
-	for _, gap := range manifest.Gaps {
+	for _, gap := range slices.Concat(manifest.Gaps, manifest.LostVotes) {
 		warnings = append(slices.Clip(warnings), "the backup is incomplete: "+gap)
 	}
 	result := backupResult{
@@ -169,12 +169,18 @@ func printBackup(a *app.App, title string, manifest *backup.Manifest, warnings, 
 	})
 }
 
-// reportBackup prints manifest, and fails if that lists damage.
+// reportBackup prints manifest, and fails if that lists damage or gaps.
 func reportBackup(a *app.App, title string, manifest *backup.Manifest) error {
-	if err := printBackup(a, title, manifest, manifest.Omissions, nil); err != nil || len(manifest.Damage) == 0 {
+	switch err := printBackup(a, title, manifest, manifest.Omissions, nil); {
+	case err != nil:
 		return err
+	case len(manifest.Damage) > 0:
+		return errors.New("the backup is an exact copy of damaged data. Check the node's disk, and keep the earlier backups. " +
+			"Copy a damaged key or genesis file from one of them. The node repairs other files at its next daily check or start: " +
+			"then take another backup")
+	case len(manifest.Gaps) > 0:
+		return app.WithExitCode(app.ExitUnknownOutcome, errors.New("the backup can be restored, but lacks history. "+
+			"Keep the earlier backups, and take another once 'marrow status' shows that the history is complete"))
 	}
-	return errors.New("the backup is an exact copy of damaged data. Check the node's disk, and keep the earlier backups. " +
-		"Copy a damaged key or genesis file from one of them. The node repairs other files at its next daily check or start: " +
-		"then take another backup")
+	return nil
 }

@@ -22,7 +22,7 @@ import (
 	"marlowe.example/marrow/verify"
 )
 
-// inspectCopy reads the files of copied as a node would, and sets HasData, Height, Damage and Gaps.
+// inspectCopy reads the files of copied as a node would, and sets HasData, Height, Damage, Gaps and LostVotes.
 func (m *Manifest) inspectCopy(ctx context.Context, copied *home.Home) error {
 	checkpoint, err := copied.LocateCheckpoint(vfs.Default).Read(copied.Genesis)
 	m.addDamage(err)
@@ -105,9 +105,8 @@ func (m *Manifest) inspectData(ctx context.Context, copied *home.Home) error {
 	if err := rollback.CheckTrustedHeight(copied, bls.NewScheme(), m.Height); err != nil {
 		m.Gaps = append(m.Gaps, err.Error())
 	}
-	// No node repairs these files, and a power loss can leave such damage, so it does not fail the backup.
 	for _, err := range enforcer.CheckVoteLogs(vfs.Default, filepath.Join(copied.DataDirectory(), replica.SlasherDirectory)) {
-		m.Gaps = append(m.Gaps, err.Error())
+		m.LostVotes = append(m.LostVotes, err.Error())
 	}
 	if store.PrunedHeight() > 0 && !history.HasManifest(vfs.Default, copied.ResolvePath(historyDirectory)) {
 		m.Gaps = append(m.Gaps, "the node has yet to fetch the IDs of its pruned blocks, since "+historyDirectory+" has no manifest")

@@ -31,8 +31,10 @@ type Manifest struct {
 	Height uint64 `json:"height"`
 	// Damage describes the stored data that the node could not have read either.
 	Damage []string `json:"damage"`
-	// Gaps describe the blocks and proofs that the node had yet to fetch, and the votes that it has lost.
+	// Gaps describe the blocks and proofs that the node had yet to fetch.
 	Gaps []string `json:"gaps,omitempty"`
+	// LostVotes describe the damage in the logs of votes. No node repairs it, so a later backup has it too.
+	LostVotes []string `json:"lost_votes,omitempty"`
 	// Omissions describe what the node needs besides the backup.
 	Omissions []string `json:"omissions"`
 	Links     []Link   `json:"links"`
