@@ -1,4 +1,4 @@
-// Package golden holds files that the releases c1218f3, 469af79, 3c61a0d and 5a69bec9 wrote. Every
+// Package golden holds files that the releases c1218f3, 469af79, 3c61a0d, 5a69bec9 and 6412435f wrote. Every
 // later release must open, replay and verify them, so they are never regenerated.
 package golden
 
@@ -65,6 +65,18 @@ var version3Archive []byte
 //go:embed testdata/version4.zip.zst
 var version4Archive []byte
 
+// version5Archive is compressed like version2Archive.
+//
+//   - network: the keys, and the homes of four validators with equal stakes, killed at height 1,251. Nodes 0 and 1
+//     have the digest store "digests", and node 0 has archived the first group of blocks. member1 has the decryption
+//     key member1-reading.key. member2 has returned 2.50 of invoice-1, and has a running withdrawal of 2.00. The hold
+//     open-hold of member0 and the queued payment open-queued of member4 are open, with deadlines that have passed
+//     since. Proposal 1, to suspend member5, has the approval of member0.
+//   - documents: those of version4Archive, and the receipts of holds, queued payments and the withdrawal.
+//
+//go:embed testdata/version5.zip.zst
+var version5Archive []byte
+
 // ExtractVersion1 writes the files of c1218f3 to directory.
 func ExtractVersion1(t testing.TB, directory string) {
 	t.Helper()
@@ -87,6 +99,12 @@ func ExtractVersion3(t testing.TB, directory string) {
 func ExtractVersion4(t testing.TB, directory string) {
 	t.Helper()
 	extractCompressedArchive(t, version4Archive, directory)
+}
+
+// ExtractVersion5 writes the files of 6412435f to directory.
+func ExtractVersion5(t testing.TB, directory string) {
+	t.Helper()
+	extractCompressedArchive(t, version5Archive, directory)
 }
 
 func extractCompressedArchive(t testing.TB, compressed []byte, directory string) {
