@@ -9,4 +9,4 @@
 | It omitted a proposed value of 0. | The JSON of an operation omits zeros. | The page restores it. | `states.test.js` |
 | `archive nodes` printed `\n`. | `PrintLine` escapes control characters. | An empty line of its own | `TestNextArchiveNodesFollowAnEmptyLine` |
 
-**Cost.** A block's counts no longer add up to its items. The summary of a pruned block has the old count while an archive node of 6412435f serves it.
+**Cost.** A block's counts no longer add up to its items. The first fix also changed [the archive nodes' replies](summaries-of-two-releases.md).

@@ -44,7 +44,8 @@ func (e *resultsExcerpt) Code(c *codec.Coder) {
 	}
 }
 
-// Code defines the binary layout.
+// Code defines the binary layout, on which archive nodes of all releases must agree. In place of SettledCount, it has
+// the number of transfers and operations whose first outcome is settled.
 func (s *Summary) Code(c *codec.Coder) {
 	codeCounts := func(counts ...*int) {
 		for _, count := range counts {
@@ -54,8 +55,9 @@ func (s *Summary) Code(c *codec.Coder) {
 		}
 	}
 	s.Header.Code(c)
+	settledItemCount := s.TransferCount + s.OperationCount - s.RejectedCount - s.DuplicateCount - s.OpenedCount
 	codeCounts(&s.TransactionCount, &s.TransactionBytes, &s.TransferCount, &s.OperationCount, &s.SecondaryIDCount,
-		&s.SettledCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount)
+		&settledItemCount, &s.RejectedCount, &s.DuplicateCount, &s.EntryCount, &s.PenaltyCount)
 	if c.HasInput() || s.OpenedCount+s.ClosedCount > 0 {
 		codeCounts(&s.OpenedCount, &s.ClosedCount)
 	}
@@ -131,7 +133,13 @@ func (x *blockFetcher) fetchRemoteBatchHashes(height uint64) (hashes []types.Has
 }
 
 func (x *blockFetcher) fetchRemoteSummary(height uint64) (summary Summary, _ error) {
-	err := x.fetchAgreed(&heightQuery{querySummary, height}, &summary)
+	if err := x.fetchAgreed(&heightQuery{querySummary, height}, &summary); err != nil || summary.EntryCount == 0 {
+		return summary, err
+	}
+	excerpt, err := x.fetchRemoteExcerpt(height, nil)
+	if err == nil {
+		summary.SettledCount = countSettledPayments(summary.EntryCount, excerpt.Results)
+	}
 	return summary, err
 }
 

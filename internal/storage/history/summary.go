@@ -40,16 +40,16 @@ func (x *blockQueries) ReadSummary(height uint64) (Summary, error) {
 		Header: layout.header, TransactionCount: int(layout.transactionCount), TransactionBytes: int(layout.transactionBytes),
 		TransferCount: primaryCount - int(layout.operationCount), OperationCount: int(layout.operationCount),
 		EntryCount: int(layout.entryCount), PenaltyCount: len(layout.results.Penalties),
-		SettledCount: layout.countSettledPayments(), DuplicateCount: int(layout.duplicateCount),
+		SettledCount: countSettledPayments(int(layout.entryCount), &layout.results), DuplicateCount: int(layout.duplicateCount),
 		RejectedCount: primaryCount - int(layout.settledCount+layout.duplicateCount+layout.openedCount),
 		OpenedCount:   int(layout.openedCount), ClosedCount: layout.countLeaves() - layout.countItems(),
 		SecondaryIDCount: int(layout.secondaryIDCount),
 	}, nil
 }
 
-// countSettledPayments subtracts the entries of every other kind. settledCount has the items with that outcome, such as recalls.
-func (l *blockLayout) countSettledPayments() int {
-	return int(l.entryCount) - len(l.results.Penalties) - len(l.results.Deposits) - len(l.results.Payouts) - len(l.results.Rewards)
+// countSettledPayments subtracts the entries of every other kind from entryCount.
+func countSettledPayments(entryCount int, results *types.Results) int {
+	return entryCount - len(results.Penalties) - len(results.Deposits) - len(results.Payouts) - len(results.Rewards)
 }
 
 // FindHeight returns the first height, at least 1, whose block time is not before
