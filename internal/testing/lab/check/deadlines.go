@@ -46,10 +46,7 @@ func (c *checker) checkDeadlines(offenses []offense, summaries []nodeSummary, de
 
 // checkLiveness checks the deadline of promise 5.
 func (c *checker) checkLiveness(runningRanges []timeRange) {
-	v, deadlineSlots := c.liveness, float64(finalityDeadlineSlots)
-	if c.expectsDownload {
-		deadlineSlots *= 2
-	}
+	v := c.liveness
 	for _, connected := range runningRanges {
 		gaps := c.listFinalityGaps(connected)
 		v.markExercised(len(gaps) > 1)
@@ -60,9 +57,9 @@ func (c *checker) checkLiveness(runningRanges []timeRange) {
 		for _, gap := range gaps {
 			slots := c.convertToSlots(gap.end.Sub(gap.begin))
 			v.recordMaximum("max_gap_with_permit_slots", slots)
-			if slots > deadlineSlots {
-				v.addViolation("stall: finality stayed at height %d from %s to %s with a connected quorum: %v slots, expected at most %v",
-					c.findTip(gap.begin).height, c.formatTime(gap.begin), c.formatTime(gap.end), slots, deadlineSlots)
+			if slots > finalityDeadlineSlots {
+				v.addViolation("stall: finality stayed at height %d from %s to %s with a connected quorum: %v slots, expected at most %d",
+					c.findTip(gap.begin).height, c.formatTime(gap.begin), c.formatTime(gap.end), slots, finalityDeadlineSlots)
 			}
 		}
 	}

@@ -61,7 +61,7 @@ type history struct {
 	expectsFork      bool
 	hasFaultTimeline bool
 
-	expectsWait, expectsDownload, hasPersistentStores bool
+	expectsWait, hasPersistentStores bool
 }
 
 func readHistory(directories []string, options Options, config spillConfig) (*history, error) {
@@ -80,7 +80,6 @@ func readHistory(directories []string, options Options, config spillConfig) (*hi
 	first := h.shards[0]
 	h.genesis, h.slot = &first.genesis, time.Duration(first.genesis.SlotMilliseconds)*time.Millisecond
 	h.start, h.finish, h.nodes, h.expectsFork, h.hasFaultTimeline = first.Start, first.Finish, first.Nodes, first.ExpectsFork, first.HasFaultTimeline
-	h.expectsDownload = first.ExpectsDownload
 	h.expectsWait, h.hasPersistentStores = first.ExpectsWait, first.HasPersistentStores
 	for index, s := range h.shards {
 		if err := cmp.Or(s.validate(), s.checkSameLoad(h.shards[:index])); err != nil {

@@ -52,8 +52,6 @@ type Manifest struct {
 	// some time. Failover pairs are not listed: they are Nodes with one validator.
 	MisbehavingValidators []types.NodeID `json:"misbehaving_validators"`
 	ExpectsFork           bool           `json:"expect_fork"`
-	// ExpectsDownload doubles the deadline of finality to the promised one.
-	ExpectsDownload bool `json:"expect_download,omitzero"`
 	// ExpectsWait lets the faults leave a connected quorum without a possible permit.
 	ExpectsWait bool `json:"expect_wait,omitzero"`
 	// HasPersistentStores says that a reboot keeps each node's incarnation.

@@ -180,7 +180,7 @@ func (r *runner) buildManifest() (record.Manifest, error) {
 	}
 	return record.Manifest{
 		Name: r.Name, Seed: r.plan.Seed, Shard: shard, ExpectsFork: r.plan.ExpectsFork, MisbehavingValidators: slices.Collect(misbehaving.All()),
-		HasFaultTimeline: true, ExpectsWait: r.plan.ExpectsWait, ExpectsDownload: r.plan.ExpectsDownload,
+		HasFaultTimeline: true, ExpectsWait: r.plan.ExpectsWait,
 		HasPersistentStores: r.plan.HasPersistentStores(),
 	}, err
 }

@@ -15,16 +15,11 @@ const (
 	baseTimeout          = 30 * time.Second
 	timeoutSlots         = 15
 	timeoutPerConnection = 2 * time.Millisecond
-	// backfillTimeout covers a few million transfers from one peer.
-	backfillTimeout = 15 * time.Minute
 )
 
 // waitForNodes waits until check passes for each node in turn. It fails at once if a process has exited.
 func (r *runner) waitForNodes(ctx context.Context, nodeIndexes []int, check func(ctx context.Context, nodeIndex int) error) error {
 	timeout := baseTimeout + timeoutSlots*r.plan.Spec.Slot + timeoutPerConnection*time.Duration(len(r.nodes)*len(r.nodes)/2)
-	if r.plan.ExpectsDownload {
-		timeout += backfillTimeout
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(timeout, func() { cancel(fmt.Errorf("timed out after %v", timeout)) }).Stop()

@@ -25,16 +25,13 @@ type Scenario struct {
 	Duration    tomlfile.Duration `toml:"duration"`
 	ExpectsFork bool              `toml:"expect_fork"`
 	ExpectsWait bool              `toml:"expect_wait"`
-	// ExpectsDownload gives the stake that must first fetch the state the whole promised time instead of half, and
-	// the nodes a longer wait for their history.
-	ExpectsDownload bool             `toml:"expect_download"`
-	Network         Network          `toml:"network"`
-	Links           *Links           `toml:"links"`
-	Load            load.Profile     `toml:"load"`
-	Groups          map[string]Group `toml:"groups"`
-	Faults          []Fault          `toml:"faults"`
-	Random          *Random          `toml:"random"`
-	Limits          *Limits          `toml:"limits"`
+	Network     Network           `toml:"network"`
+	Links       *Links            `toml:"links"`
+	Load        load.Profile      `toml:"load"`
+	Groups      map[string]Group  `toml:"groups"`
+	Faults      []Fault           `toml:"faults"`
+	Random      *Random           `toml:"random"`
+	Limits      *Limits           `toml:"limits"`
 }
 
 // Limits are what a run must meet besides the promises. A zero field is not checked.
