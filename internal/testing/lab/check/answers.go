@@ -10,7 +10,11 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-const maxLifetime = 5 * time.Minute
+const (
+	maxLifetime = 5 * time.Minute
+	// formatChangeSlots covers a node that lags behind the change of the format, and a request that was signed before it.
+	formatChangeSlots = 16
+)
 
 // versionAnswer is an answer with the version that it answers.
 type versionAnswer struct {
@@ -88,8 +92,8 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer versionAnswer) {
 		return
 	}
 	k.receipts.addCount("refusal_count", 1)
-	if refusal == client.CodeWrongFormat && k.genesis.Version < 5 {
-		return // The load signs the transaction again in the format of version 5.
+	if refusal == client.CodeWrongFormat && k.isNearFormatChange(answer.time) {
+		return // The load signs the transaction again in the other format.
 	}
 	switch version.transaction.kind {
 	case record.KindRepeatedReference:
@@ -105,6 +109,15 @@ func (k *shardChecker) checkAnswerWithoutReceipt(answer versionAnswer) {
 	case record.KindPayment, record.KindDuplicate, record.KindResigned, record.KindOverdraft, record.KindLargePayment, record.KindResolution:
 		k.receipts.addViolation("node %d refused the valid %s as %s", node, formatID(&version.Transfer), refusal)
 	}
+}
+
+// isNearFormatChange reports whether the first block of version 5 was finalized within formatChangeSlots of instant.
+func (c *checker) isNearFormatChange(instant record.Time) bool {
+	getVersion := func(offsetSlots time.Duration) types.ProtocolVersion {
+		height := max(c.findTip(instant.Add(offsetSlots*c.slot)).height, c.shards[0].Opening.Height+1)
+		return c.headers[min(height, c.findTip(c.finish).height)].Version
+	}
+	return getVersion(-formatChangeSlots) < 5 && getVersion(formatChangeSlots) >= 5
 }
 
 // checkExpired allows the observer one slot to learn of the block that passed the expiry.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/testing/lab/record"
@@ -235,6 +236,7 @@ var tamperedHistories = []struct {
 	{"receipt outside the root", nil, func(f *fixture) { f.shards[0].transactions[0].Transfers[0].Memo = "x" }, receipts, "outcome_root"},
 	{"settled bad signature", nil, func(f *fixture) { f.shards[0].transactions[0].Kind = record.KindBadSignature }, receipts, "cannot have outcome"},
 	{"partial atomic transaction", nil, (*fixture).addPartialAtomicTransaction, receipts, "applied in part"},
+	{"wrong format without an upgrade", nil, func(f *fixture) { f.addAnswer(1, record.Outcome{Refusal: client.CodeWrongFormat}) }, receipts, "as wrong_format"},
 	{"overdraft", nil, func(f *fixture) { f.shards[0].opening[2].Amounts[0] = 4 }, receipts, "overdraft"},
 	{"wrong rejection", nil, func(f *fixture) {
 		f.shards[0].requests[0].Answers[0].Outcomes[0].Outcome = record.Outcome{Status: types.StatusRejected, Reason: "insufficient_funds", Height: 1}
@@ -286,6 +288,22 @@ func TestTamperedHistoryFails(t *testing.T) {
 				t.Errorf("verdict is %+v, expected a violation with %q", result, test.expectedText)
 			}
 		})
+	}
+}
+
+func TestWrongFormatPassesOnlyNearTheUpgrade(t *testing.T) {
+	const upgradeHeight, lastHeight = 40, 100
+	c := &checker{history: &history{slot: time.Second, shards: []*shard{{Manifest: &record.Manifest{Opening: new(record.LedgerState)}}}}}
+	getTime := func(height uint64) record.Time { return record.Time(0).Add(time.Duration(height) * c.slot) }
+	c.headers, c.finish = map[uint64]types.Header{}, getTime(lastHeight)
+	for height := range uint64(lastHeight + 1) {
+		c.headers[height] = types.Header{Version: 4 + types.ProtocolVersion(min(height/upgradeHeight, 1))}
+		c.advances = append(c.advances, advance{time: getTime(height), height: height})
+	}
+	for height, expected := range map[uint64]bool{0: false, 23: false, 24: true, 40: true, 55: true, 56: false, 100: false} {
+		if actual := c.isNearFormatChange(getTime(height)); actual != expected {
+			t.Errorf("isNearFormatChange is %t at height %d, expected %t", actual, height, expected)
+		}
 	}
 }
 
