@@ -1,6 +1,7 @@
 package types
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -88,7 +89,10 @@ func (h *Header) NextEra() uint64 {
 	return h.Era()
 }
 
-// CheckSameChain returns an error if the headers alone show that no valid chain
+// ErrConflictingFinality reports two blocks or validator sets that no single chain has.
+var ErrConflictingFinality = errors.New("conflicting finality")
+
+// CheckSameChain returns ErrConflictingFinality if the headers alone show that no valid chain
 // has both blocks. The order of the arguments does not matter.
 func CheckSameChain(first, second *Header) error {
 	if first.Height > second.Height {
@@ -113,7 +117,7 @@ func CheckSameChain(first, second *Header) error {
 	default:
 		return nil
 	}
-	return fmt.Errorf("conflicting finality: blocks %d and %d are not on one chain, because %s", first.Height, second.Height, cause)
+	return fmt.Errorf("%w: blocks %d and %d are not on one chain, because %s", ErrConflictingFinality, first.Height, second.Height, cause)
 }
 
 // isOnSideOfAnchor reports whether the height of earlier agrees with the AnchorHeight of later.

@@ -13,6 +13,9 @@ import (
 // for. It needs the steps or era proofs that lead there.
 var ErrUnknownEra = errors.New("era proofs are missing")
 
+// ErrPrecedingEra reports a proof in an era before the trusted checkpoint's, which needs a history path.
+var ErrPrecedingEra = errors.New("precedes the trusted checkpoint's era")
+
 // fullSetIntervalEras bounds the changes that the derivation of one set applies.
 const fullSetIntervalEras = 64
 
@@ -106,7 +109,7 @@ func (k *knownSets) findVerifiedSet(era uint64) (types.TrustedSet, error) {
 }
 
 func newPrecedingEraError(era, trustedEra uint64) error {
-	return fmt.Errorf("era %d precedes the trusted checkpoint's era %d, and no later block commits to it: fetch the document from a node again", era, trustedEra)
+	return fmt.Errorf("era %d %w %d, and no later block commits to it: fetch the document from a node again", era, ErrPrecedingEra, trustedEra)
 }
 
 func (k *knownSets) deriveSet(index int) (*types.ValidatorSet, error) {
@@ -149,7 +152,7 @@ func (k *knownSets) addSet(header types.Header, set *types.ValidatorSet, changes
 	if exists {
 		known, err := k.deriveSet(index)
 		if err == nil && known.Hash() != set.Hash() {
-			return fmt.Errorf("conflicting finality: era %d has the validator sets %v and %v", set.Era(), known.Hash(), set.Hash())
+			return fmt.Errorf("%w: era %d has the validator sets %v and %v", types.ErrConflictingFinality, set.Era(), known.Hash(), set.Hash())
 		}
 		return err
 	}

@@ -73,6 +73,7 @@ func runWithLimits(directories []string, options Options, limits spillLimits) (_
 		return nil, err
 	}
 	c.checkForkReports(summaries)
+	c.checkRefusedProofs(summaries)
 	c.checkHonestKeys(offenses, summaries)
 	c.checkDeadlines(offenses, summaries, options.MisbehavingValidators)
 	if c.statusLog.readErr != nil {

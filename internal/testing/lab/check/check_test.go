@@ -95,6 +95,7 @@ func TestShardsPassAloneAndTogetherWithoutTimeline(t *testing.T) {
 func TestReportedForkPassesPromise2(t *testing.T) {
 	f := buildFixture(newPlan())
 	f.addReportedFork()
+	f.addRefusedProof(f.Finish)
 	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover, proposals, openPayments)
 }
 
@@ -134,6 +135,11 @@ func (f *fixture) addReportedFork() *types.ForkReport {
 	return report
 }
 
+func (f *fixture) addRefusedProof(instant record.Time) *record.RefusedProof {
+	f.refusedProofs = append(f.refusedProofs, record.RefusedProof{Time: instant, Node: 1, Error: "conflicting finality"})
+	return &f.refusedProofs[len(f.refusedProofs)-1]
+}
+
 // addAnswer answers transaction 0, which settled at height 1 and expired at slot 1.1, once more.
 func (f *fixture) addAnswer(slots float64, outcome record.Outcome) {
 	f.shards[0].requests = append(f.shards[0].requests, record.Request{
@@ -153,6 +159,12 @@ var tamperedHistories = []struct {
 	{"fork", nil, (*fixture).addFork, agreement, "fork at height 29"},
 	{"fork in a status", nil, func(f *fixture) { f.statuses[33].Status.Finalized.Hash[0]++ }, agreement, "fork at height 2"},
 	{"expected fork below a third", nil, func(f *fixture) { f.addFork(); f.ExpectsFork, f.MisbehavingValidators = true, nil }, agreement, "fork at"},
+	{"refused proof without a fork", nil, func(f *fixture) { f.ExpectsFork = true; f.addRefusedProof(f.Finish) }, agreement, "before any fork"},
+	{"refused proof before the fork", nil, func(f *fixture) { f.addReportedFork(); f.addRefusedProof(f.getTime(37)) }, agreement, "before any fork"},
+	{"refused proof of a node without a branch", nil, func(f *fixture) {
+		f.addReportedFork()
+		f.addRefusedProof(f.Finish).Node = 0
+	}, agreement, "never reached the fork"},
 	{"no final ledger", nil, func(f *fixture) { f.Closing = nil }, agreement, "lacks blocks"},
 	{"wrong history root", nil, func(f *fixture) { f.blocks[3].Header.Version = 2 }, agreement, "its history_root"},
 	{"evidence outside the header", nil, func(f *fixture) { f.blocks[0].Votes = f.blocks[8].Votes }, agreement, "contradict its header"},

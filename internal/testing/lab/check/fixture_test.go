@@ -341,6 +341,7 @@ func (f *fixture) writeShards(t testing.TB) (directories []string) {
 		record.ProcessEvents.Append(w, f.processEvents...)
 		record.Submissions.Append(w, f.submissions...)
 		record.ForkReports.Append(w, f.forkReports...)
+		record.RefusedProofs.Append(w, f.refusedProofs...)
 		record.Blocks.Append(w, f.blocks...)
 		record.Operations.Append(w, f.operations...)
 		record.Eras.Append(w, f.eras...)

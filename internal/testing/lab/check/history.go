@@ -27,6 +27,7 @@ type observations struct {
 	processEvents []record.ProcessEvent
 	submissions   []record.Submission
 	forkReports   []record.ForkReport
+	refusedProofs []record.RefusedProof
 }
 
 // shard is one history directory, without the streams that the checks read incrementally.
@@ -122,6 +123,7 @@ func (h *history) mergeShard(s *shard) {
 	h.processEvents = append(h.processEvents, s.processEvents...)
 	h.submissions = append(h.submissions, s.submissions...)
 	h.forkReports = append(h.forkReports, s.forkReports...)
+	h.refusedProofs = append(h.refusedProofs, s.refusedProofs...)
 	s.observations = observations{}
 	for _, validator := range s.MisbehavingValidators {
 		h.isMisbehaving[validator] = true
@@ -153,6 +155,7 @@ func (s *shard) readFiles() (err error) {
 	startRead(group, s.directory, record.ProcessEvents, &s.processEvents)
 	startRead(group, s.directory, record.Submissions, &s.submissions)
 	startRead(group, s.directory, record.ForkReports, &s.forkReports)
+	startRead(group, s.directory, record.RefusedProofs, &s.refusedProofs)
 	startRead(group, s.directory, record.EarlierHashes, &s.earlierHashes)
 	startRead(group, s.directory, record.Eras, &s.eras)
 	startRead(group, s.directory, record.Operations, &s.operations)
@@ -177,6 +180,11 @@ func (s *shard) validate() error {
 	}
 	for _, submission := range s.submissions {
 		nodes = append(nodes, submission.Node)
+	}
+	for _, refused := range s.refusedProofs {
+		if refused.Node != record.UnknownNode {
+			nodes = append(nodes, refused.Node)
+		}
 	}
 	for _, fault := range s.faults {
 		nodes = append(append(nodes, fault.Nodes...), fault.Peers...)

@@ -14,6 +14,8 @@ const maxUnfinalizedBlocks = 8
 type nodeSummary struct {
 	// lastSample is nil if the node was not observed, and haltedSample if it never halted.
 	lastSample, haltedSample *statusSample
+	// maxHeight is the highest finalized height of any sample.
+	maxHeight uint64
 	// wasUnready is true if a request failed or the node was not ready.
 	wasUnready bool
 
@@ -43,6 +45,7 @@ func (c *checker) checkNodeStates() []nodeSummary {
 			c.measureRecovery(summary, sample)
 		}
 		summary.lastSample, summary.wasUnready = sample, summary.wasUnready || !sample.isReady
+		summary.maxHeight = max(summary.maxHeight, sample.height)
 		if sample.state == client.StateHalted {
 			summary.haltedSample = sample
 		}

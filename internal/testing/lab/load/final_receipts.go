@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"marlowe.example/marrow/client"
@@ -66,9 +65,7 @@ func (g *Generator) waitForFinalReceipts(ctx context.Context, submitter *Submitt
 			}
 			lines = append(lines, g.applyFinalReceipt(request, payments[index], final, blockHash))
 		})
-		if g.isWrongResponse(err) {
-			g.ReportProblem(fmt.Errorf("final receipts of %s: %w", payments[0].Member, err))
-		}
+		g.checkResponse(record.UnknownNode, "final receipts of "+payments[0].Member, err)
 		payments = slices.DeleteFunc(payments, func(payment *openPayment) bool { return payment.hasReceipt })
 		if len(payments) > 0 && !devnet.SleepFor(ctx, reconnectDelay) {
 			break

@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -92,9 +91,7 @@ func (p *payee) followEvents(ctx context.Context, watch watchFunction, handle fu
 			query.Cursor = event.GetResumeCursor()
 			return nil
 		})
-		if p.isWrongResponse(err) {
-			p.ReportProblem(fmt.Errorf("events of %s: %w", p.member, err))
-		}
+		p.checkResponse(record.UnknownNode, "events of "+p.member, err)
 		if !devnet.SleepFor(ctx, reconnectDelay) {
 			return
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -15,6 +14,7 @@ import (
 	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/testing/lab/record"
 	"marlowe.example/marrow/types"
+	"marlowe.example/marrow/verify"
 )
 
 var errNotSent = fmt.Errorf("not sent: %d requests are open", maxOpenRequests)
@@ -124,19 +124,21 @@ func (g *Generator) recordAttempt(
 	}
 }
 
-// isWrongResponse reports whether err shows a response that no correct node gives. In a fork, a client
-// that has followed one branch into a later era must refuse the proofs of the other.
-func (g *Generator) isWrongResponse(err error) bool {
-	if !errors.Is(err, client.ErrInvalidResponse) {
-		return false
+// checkResponse reports err if it shows a response that no correct node gives. In a fork, a client that has followed
+// one branch into a later era must refuse the proofs of the other, so the checker judges those errors.
+func (g *Generator) checkResponse(node int, subject string, err error) {
+	switch {
+	case !errors.Is(err, client.ErrInvalidResponse):
+	case g.ExpectsFork && (errors.Is(err, types.ErrConflictingFinality) || errors.Is(err, verify.ErrPrecedingEra)):
+		record.RefusedProofs.Append(g.Writer, record.RefusedProof{Time: record.Now(), Node: node, Error: err.Error()})
+	default:
+		g.ReportProblem(fmt.Errorf("%s: %w", subject, err))
 	}
-	isOtherBranch := strings.Contains(err.Error(), "conflicting finality: ") || strings.Contains(err.Error(), "precedes the trusted checkpoint's era")
-	return !g.ExpectsFork || !isOtherBranch
 }
 
 func (g *Generator) finishExchange(node int, sent record.Time, err error) record.Exchange {
-	if g.isWrongResponse(err) {
-		g.ReportProblem(fmt.Errorf("node %d: %w", node, err))
+	if err != nil {
+		g.checkResponse(node, fmt.Sprint("node ", node), err)
 	}
 	return record.NewExchange(node, sent, err)
 }

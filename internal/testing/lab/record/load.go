@@ -14,6 +14,8 @@ const (
 	Requests     Stream[Request]     = "requests"
 	Lookups      Stream[Lookup]      = "lookups"
 	Proofs       Stream[Proof]       = "proofs"
+	// RefusedProofs is empty unless the run expects a fork.
+	RefusedProofs Stream[RefusedProof] = "refused-proofs"
 )
 
 // Kind says why a transaction was sent.
@@ -195,3 +197,14 @@ type Proof struct {
 	Node     int                  `json:"node"`
 	Finality *types.FinalityProof `json:"finality"`
 }
+
+// RefusedProof is a response that a client has refused, because its proof contradicts the branch that the client follows.
+type RefusedProof struct {
+	Time Time `json:"time_us"`
+	// Node is UnknownNode for a stream, whose client chooses its nodes.
+	Node  int    `json:"node"`
+	Error string `json:"error"`
+}
+
+// UnknownNode is a value of RefusedProof.Node.
+const UnknownNode = -1

@@ -247,7 +247,7 @@ type namedStream interface {
 var streams = []namedStream{
 	Transactions, Requests, Lookups, Proofs, Statuses, Votes, Resources, OpeningBalances, ClosingBalances, Blocks,
 	EarlierHashes, Entries, Eras, ExportedEvidence, ForkReports, Faults, ProcessEvents, Submissions, Operations,
-	FinalReceipts, Notices,
+	FinalReceipts, Notices, RefusedProofs,
 }
 
 // OpenStreams creates all files now, instead of at their first line. During a load,
