@@ -28,6 +28,10 @@ type chain struct {
 	// disagreements describes each conflicting pair of blocks once.
 	disagreements []string
 	isDisputed    map[types.Hash]bool
+	// otherClaims has the claims that contradict the first one of their height, each block once.
+	otherClaims map[uint64][]claim
+	// unverifiableClaims are those of proofs whose era no node proves.
+	unverifiableClaims map[uint64][]claim
 	// exceedsFaultBound is true if pairs and misbehaving keys hold a third of the stake of some era.
 	exceedsFaultBound bool
 }
@@ -59,7 +63,7 @@ func (c *checker) isHonestKey(validator types.NodeID) bool {
 // checkChain verifies every proof, and compares every claim of finality with the others (promise 1).
 func (c *checker) checkChain() error {
 	c.chain = chain{claims: map[uint64]claim{}, headers: map[uint64]types.Header{}, isDisputed: map[types.Hash]bool{}}
-	c.closedCounts = map[uint64]int{}
+	c.closedCounts, c.otherClaims, c.unverifiableClaims = map[uint64]int{}, map[uint64][]claim{}, map[uint64][]claim{}
 	c.addEras()
 	distinctHeaders := map[types.Hash]*types.Header{}
 	for _, s := range c.shards {
@@ -90,6 +94,7 @@ func (c *checker) checkChain() error {
 		}
 		c.agreement.markExercised(len(c.headers) > 0)
 	}
+	c.checkBranches()
 	c.agreement.addCount("verified_block_count", len(c.headers))
 	return nil
 }
@@ -181,7 +186,7 @@ func (c *checker) addReceiptProof(proof *record.Proof) {
 		c.addClaims(proof.Finality, origin)
 	} else if hasHistoryPath && c.expectsFork {
 		// Nobody serves the proof that its era has ended on that branch.
-		c.agreement.addCount("unverifiable_proof_count", 1)
+		c.addUnverifiable(proof.Finality, origin)
 	} else if c.addProof(proof.Finality, origin) {
 		header := &proof.Finality.Header
 		c.advances = append(c.advances, advance{proof.Time, header.Height, header.Slot, getEra(header)})
@@ -192,7 +197,7 @@ func (c *checker) addReceiptProof(proof *record.Proof) {
 func (c *checker) addProof(proof *types.FinalityProof, origin string) bool {
 	if _, err := c.verifyFinality(proof); errors.Is(err, errUnknownEra) && c.expectsFork {
 		// Nobody serves the era proofs of a branch after the halt.
-		c.agreement.addCount("unverifiable_proof_count", 1)
+		c.addUnverifiable(proof, origin)
 		return false
 	} else if err != nil {
 		c.liveness.addViolation("the finality proof of %s is invalid: %v", origin, err)
@@ -217,7 +222,7 @@ func (c *chain) addClaim(height uint64, added claim) bool {
 	if !exists {
 		c.claims[height], first = added, added
 	} else if first.hash != added.hash && !c.isDisputed[added.hash] {
-		c.isDisputed[added.hash] = true
+		c.isDisputed[added.hash], c.otherClaims[height] = true, append(c.otherClaims[height], added)
 		c.disagreements = append(c.disagreements,
 			fmt.Sprintf("fork at height %d: %s has block %x, and %s has %x", height, first.origin, first.hash[:6], added.origin, added.hash[:6]))
 	}

@@ -96,6 +96,7 @@ func TestReportedForkPassesPromise2(t *testing.T) {
 	f := buildFixture(newPlan())
 	f.addReportedFork()
 	f.addRefusedProof(f.Finish)
+	f.addHistoryPath(f.forkReports[0].Report.Branches[1].Header)
 	requirePass(t, runChecker(t, Options{}, f.writeShards(t)...), agreement, penalties, exactlyOnce, receipts, expiry, reads, payouts, takeover, proposals, openPayments)
 }
 
@@ -140,6 +141,13 @@ func (f *fixture) addRefusedProof(instant record.Time) *record.RefusedProof {
 	return &f.refusedProofs[len(f.refusedProofs)-1]
 }
 
+// addHistoryPath adds the proof of a receipt that has header, and no certificates.
+func (f *fixture) addHistoryPath(header types.Header) *types.Header {
+	proof := &types.FinalityProof{Justification: types.Justification{Header: header}}
+	f.proofs = append(f.proofs, record.Proof{Time: f.Finish, Finality: proof})
+	return &proof.Header
+}
+
 // addAnswer answers transaction 0, which settled at height 1 and expired at slot 1.1, once more.
 func (f *fixture) addAnswer(slots float64, outcome record.Outcome) {
 	f.shards[0].requests = append(f.shards[0].requests, record.Request{
@@ -165,6 +173,15 @@ var tamperedHistories = []struct {
 		f.addReportedFork()
 		f.addRefusedProof(f.Finish).Node = 0
 	}, agreement, "never reached the fork"},
+	{"unverifiable receipt without a fork", nil, func(f *fixture) { f.ExpectsFork = true; f.addHistoryPath(f.getTip().Header) }, agreement, "no fork was observed"},
+	{"unverifiable receipt of a third branch", nil, func(f *fixture) {
+		f.addReportedFork()
+		f.addHistoryPath(f.getTip().Header).ResultsHash[1]++
+	}, agreement, "height 29, which is on neither branch"},
+	{"unverifiable receipt below the fork", nil, func(f *fixture) {
+		f.addReportedFork()
+		f.addHistoryPath(f.blocks[20].Header).ResultsHash[1]++
+	}, agreement, "height 21, which is on neither branch"},
 	{"no final ledger", nil, func(f *fixture) { f.Closing = nil }, agreement, "lacks blocks"},
 	{"wrong history root", nil, func(f *fixture) { f.blocks[3].Header.Version = 2 }, agreement, "its history_root"},
 	{"evidence outside the header", nil, func(f *fixture) { f.blocks[0].Votes = f.blocks[8].Votes }, agreement, "contradict its header"},
