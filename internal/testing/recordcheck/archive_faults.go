@@ -31,7 +31,7 @@ func getArchiveNodes() *apitypes.ArchiveNodeList {
 func canLoseHistory(node int) bool {
 	list := getArchiveNodes()
 	if list == nil {
-		return !isVersion5()
+		return false
 	}
 	completeCount := 0
 	for _, listed := range list.Nodes {

@@ -175,23 +175,10 @@ func startCluster() {
 		startNode(node)
 	}
 	if !waitUntil(time.Minute, func() bool {
-		confirmVersion4Launch()
 		status := getStatus(0)
 		return status != nil && status.IsReady
 	}) {
 		must(0, errors.New("node 0 is not ready after 60 s"))
-	}
-}
-
-// confirmVersion4Launch ends the wait of protocol version 4 for the offenders, which never run.
-func confirmVersion4Launch() {
-	for node := 0; node < pairPrimary && *previousRelease != ""; node++ {
-		if status := getStatus(node); status != nil {
-			if _, rest, hasCode := strings.Cut(status.WaitingReason, "confirmation code "); hasCode {
-				program, code := filepath.Join(*previousRelease, "marrow"), strings.TrimSuffix(rest, ")")
-				_, _ = runCommand(program, "confirm-intact", code, "--home", getHome(node)) // The wait may have ended.
-			}
-		}
 	}
 }
 
@@ -210,22 +197,16 @@ func startObserver() {
 
 func writeConfig(node int) {
 	config := fmt.Sprintf("version = 1\npeer_listen = %q\napi_listen = %q\n", getPeerAddress(node), getAPIAddress(node))
-	if target := &instances[node]; !target.usesPreviousRelease.Load() {
-		config += fmt.Sprintf("keep_all_ids = %v\n", target.keepsAllIDs)
-		hasArchive := node < *archiveCount && !target.omitsArchive
-		if node < *persistentStoreCount && !target.omitsDigestStore {
-			config += fmt.Sprintf("digest_store = %q\n", getDigestStore(node))
-		}
-		if hasArchive && *bucketURL != "" {
-			config += fmt.Sprintf(
-				"archive = \"%s/%d\"\narchive_credentials_file = %q\n",
-				*bucketURL,
-				node,
-				*bucketCredentials,
-			)
-		} else if hasArchive {
-			config += fmt.Sprintf("archive = %q\n", getArchiveDirectory(node))
-		}
+	target := &instances[node]
+	config += fmt.Sprintf("keep_all_ids = %v\n", target.keepsAllIDs)
+	hasArchive := node < *archiveCount && !target.omitsArchive
+	if node < *persistentStoreCount && !target.omitsDigestStore {
+		config += fmt.Sprintf("digest_store = %q\n", getDigestStore(node))
+	}
+	if hasArchive && *bucketURL != "" {
+		config += fmt.Sprintf("archive = \"%s/%d\"\narchive_credentials_file = %q\n", *bucketURL, node, *bucketCredentials)
+	} else if hasArchive {
+		config += fmt.Sprintf("archive = %q\n", getArchiveDirectory(node))
 	}
 	config += "[dial_overrides]\n"
 	for peer := range pairPrimary {
@@ -274,14 +255,8 @@ func serveProxy(address, targetAddress string, isRequestBlocked, isResponseBlock
 
 // buildNodeCommand uses "marrow-lab node", which is "marrow node" with a shorter retention and smaller groups.
 func buildNodeCommand(node int, extraArguments []string) *exec.Cmd {
-	if instances[node].usesPreviousRelease.Load() {
-		return exec.Command(filepath.Join(*previousRelease, "marrow"), "node", "--home", getHome(node))
-	}
-	arguments := []string{"node", "--home", getHome(node), "--retention", retention.String()}
-	if *previousRelease == "" {
-		arguments = append(arguments, "--group-blocks", fmt.Sprint(*groupBlockCount))
-	}
-	return exec.Command(filepath.Join(*release, "marrow-lab"), append(arguments, extraArguments...)...)
+	arguments := []string{"node", "--home", getHome(node), "--retention", retention.String(), "--group-blocks", fmt.Sprint(*groupBlockCount)}
+	return exec.Command(getNodeProgram(node, "marrow-lab"), append(arguments, extraArguments...)...)
 }
 
 func startNode(node int, extraArguments ...string) {
@@ -391,7 +366,7 @@ func waitUntilRecovered(node int, startHeight uint64) {
 		select {
 		case <-target.exited:
 			time.Sleep(time.Second)
-			target.usesPreviousRelease.Store(target.usesPreviousRelease.Load() && !isVersion5())
+			target.usesPreviousRelease.Store(target.usesPreviousRelease.Load() && !hasNewestVersion())
 			startNode(node)
 		default:
 		}
@@ -426,12 +401,12 @@ func confirmIntactNode() {
 	defer confirmationMutex.Unlock()
 	for _, node := range rand.Perm(pairPrimary) {
 		status := instances[node].status.Load()
-		if status == nil || status.Fencing == nil || status.Fencing.Wait == nil || status.Fencing.ConfirmationCode == "" ||
+		if status == nil || status.Fencing == nil || !seesWait(node) || status.Fencing.ConfirmationCode == "" ||
 			instances[node].hasDamagedDisk.Load() {
 			continue
 		}
 		_, err := runCommand(
-			getMarrowPath(),
+			getNodeProgram(node, "marrow"),
 			"confirm-intact",
 			status.Fencing.ConfirmationCode,
 			"--home",

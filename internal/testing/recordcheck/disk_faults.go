@@ -29,9 +29,6 @@ func createBackup(node int) {
 func recordDiskFault(node int) {
 	instances[node].hasDamagedDisk.Store(true)
 	instances[node].isCandidate.Store(true)
-	for validator := range genesisValidatorCount {
-		version4Votes.Delete([2]int{validator, node})
-	}
 }
 
 // restoreBackup leaves no data directory if the node has no backup.
@@ -57,6 +54,10 @@ func eraseNode(node int, hold time.Duration) {
 // restoreFromPeer gives a node the data of another member's node, which has kept other IDs, without its watermarks.
 func restoreFromPeer(node int, hold time.Duration) {
 	peer := (node + 1 + rand.IntN(firstColdHost-1)) % firstColdHost
+	if instances[node].usesPreviousRelease.Load() && !instances[peer].usesPreviousRelease.Load() {
+		addCount("skipped downgrades", 1)
+		return
+	}
 	logEvent("  data of node %d", peer)
 	must(0, os.RemoveAll(getBackupDirectory(node)))
 	_, _ = runCommand("cp", "-a", getDataDirectory(peer), getBackupDirectory(node))
@@ -68,7 +69,7 @@ func restoreFromPeer(node int, hold time.Duration) {
 func restoreByCommand(node int, hold time.Duration) {
 	backup := filepath.Join(*directory, "command-backup")
 	defer os.RemoveAll(backup)
-	if _, err := runCommand(getMarrowPath(), "backup", backup, "--home", getHome(node)); err != nil {
+	if _, err := runCommand(getNodeProgram(node, "marrow"), "backup", backup, "--home", getHome(node)); err != nil {
 		// The command refuses a home whose earlier corruption the node has not found yet.
 		logEvent("  %.600v", err)
 		addCount("refused backups", 1)
@@ -77,7 +78,7 @@ func restoreByCommand(node int, hold time.Duration) {
 	time.Sleep(hold)
 	stopNode(node, syscall.SIGTERM)
 	recordDiskFault(node)
-	if _, err := runCommand(getMarrowPath(), "restore", backup, "--home", getHome(node), "--replace"); err != nil {
+	if _, err := runCommand(getNodeProgram(node, "marrow"), "restore", backup, "--home", getHome(node), "--replace"); err != nil {
 		reportViolation("restore command", nil, "%v", err)
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(getHome(node), "old-*"))) {

@@ -9,44 +9,37 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"marlowe.example/marrow/types"
 )
 
 // faultKind describes one value of -faults.
 type faultKind struct {
 	inject func(node int, hold time.Duration)
-	// needsVersion5 excludes the fault until the network has upgraded.
-	needsVersion5 bool
 	// losesHistory is set if the node can lose blocks that others have pruned.
 	losesHistory bool
 }
 
 var faultKinds = map[string]faultKind{
-	"kill":        {inject: killNode},
-	"term":        {inject: terminateNode},
-	"pause":       {inject: pauseNode},
-	"kill-all":    {inject: func(int, time.Duration) { killAllNodes(); restartNodes(rand.Perm(firstColdHost)...) }},
-	"isolate":     {inject: isolateNode},
-	"one-way":     {inject: blockOneDirection},
-	"split":       {inject: func(_ int, hold time.Duration) { splitNetwork(-1, hold) }},
-	"halt":        {inject: haltNetwork},
-	"bridge":      {inject: splitNetwork},
-	"misbehave":   {inject: misbehave, needsVersion5: true},
-	"write-error": {inject: failWrites},
-	"failover":    {inject: failOver},
-	"reboot":      {inject: rebootNode},
-	"power-cut": {
-		inject:        func(_ int, hold time.Duration) { cutPower(nil, hold) },
-		needsVersion5: true,
-	},
-	"mass-restore":    {inject: restoreSeveralNodes, needsVersion5: true},
-	"second-hosts":    {inject: runSecondHosts, needsVersion5: true},
-	"store-outage":    {inject: failDigestStore, needsVersion5: true},
+	"kill":            {inject: killNode},
+	"term":            {inject: terminateNode},
+	"pause":           {inject: pauseNode},
+	"kill-all":        {inject: func(int, time.Duration) { killAllNodes(); restartNodes(rand.Perm(firstColdHost)...) }},
+	"isolate":         {inject: isolateNode},
+	"one-way":         {inject: blockOneDirection},
+	"split":           {inject: func(_ int, hold time.Duration) { splitNetwork(-1, hold) }},
+	"halt":            {inject: haltNetwork},
+	"bridge":          {inject: splitNetwork},
+	"misbehave":       {inject: misbehave},
+	"write-error":     {inject: failWrites},
+	"failover":        {inject: failOver},
+	"reboot":          {inject: rebootNode},
+	"power-cut":       {inject: func(_ int, hold time.Duration) { cutPower(nil, hold) }},
+	"mass-restore":    {inject: restoreSeveralNodes},
+	"second-hosts":    {inject: runSecondHosts},
+	"store-outage":    {inject: failDigestStore},
 	"restore":         {inject: restoreNode, losesHistory: true},
-	"restore-command": {inject: restoreByCommand, needsVersion5: true, losesHistory: true},
-	"foreign-restore": {inject: restoreFromPeer, needsVersion5: true, losesHistory: true},
-	"reconfigure":     {inject: reconfigureNode, needsVersion5: true, losesHistory: true},
+	"restore-command": {inject: restoreByCommand, losesHistory: true},
+	"foreign-restore": {inject: restoreFromPeer, losesHistory: true},
+	"reconfigure":     {inject: reconfigureNode, losesHistory: true},
 	"erase":           {inject: eraseNode, losesHistory: true},
 	"crash-loop":      {inject: crashRepeatedly, losesHistory: true},
 	"corrupt":         {inject: corruptNode, losesHistory: true},
@@ -56,9 +49,9 @@ var faultKinds = map[string]faultKind{
 	"vote-key": {
 		inject: func(node int, _ time.Duration) { replaceKeys(node%pairPrimary, true) },
 	},
-	"archive-outage": {inject: stopArchiveNodes, needsVersion5: true},
-	"archive-damage": {inject: damageArchive, needsVersion5: true, losesHistory: true},
-	"archive-list":   {inject: proposeArchiveNodes, needsVersion5: true},
+	"archive-outage": {inject: stopArchiveNodes},
+	"archive-damage": {inject: damageArchive, losesHistory: true},
+	"archive-list":   {inject: proposeArchiveNodes},
 }
 
 var (
@@ -96,7 +89,7 @@ func injectFault() {
 	if !isKnown {
 		return
 	}
-	if (kind.needsVersion5 && !hasUpgradeEnded()) || (kind.losesHistory && !canLoseHistory(node)) {
+	if kind.losesHistory && !canLoseHistory(node) {
 		addCount("skipped faults", 1)
 		return
 	}
@@ -105,37 +98,12 @@ func injectFault() {
 	}
 	logEvent("fault %s node=%d hold=%v height=%d", name, node, hold.Round(time.Millisecond), tipHeight.Load())
 	addCount("fault "+name, 1)
+	if isMixed() {
+		addCount("faults among both releases", 1)
+	}
 	focusNode.Store(int64(node))
 	faultEndTime.Store(0)
 	kind.inject(node, hold)
-}
-
-// upgradeDueNodes upgrades the instances in random order over the first quarter of the run. Once version 5
-// is active, the remaining ones have exited, and it upgrades them all.
-func upgradeDueNodes() {
-	for rank, node := range upgradeOrder {
-		isDue := isVersion5() || time.Since(runStartTime) > time.Duration(rank+1)**duration/4/firstColdHost
-		if isDue && instances[node].usesPreviousRelease.Load() {
-			logEvent("upgrade node=%d height=%d", node, tipHeight.Load())
-			faultEndTime.Store(0)
-			stopNode(node, syscall.SIGTERM)
-			instances[node].usesPreviousRelease.Store(false)
-			restartNodes(node)
-		}
-	}
-}
-
-var upgradeOrder = rand.Perm(firstColdHost)
-
-// hasUpgradeEnded reports whether condition B of promise 1 applies: every validator has registered in version 5.
-func hasUpgradeEnded() bool {
-	modelMutex.Lock()
-	defer modelMutex.Unlock()
-	registered := map[types.NodeID]bool{}
-	for validator := range registrationCounts {
-		registered[validator%genesisValidatorCount] = true
-	}
-	return *previousRelease == "" || len(registered) >= firstOffender
 }
 
 func killNode(node int, hold time.Duration) {
@@ -285,6 +253,7 @@ func runSecondHosts(_ int, hold time.Duration) {
 		must(0, os.RemoveAll(getHome(firstColdHost+primary)))
 		_, _ = runCommand("cp", "-a", getHome(primary), getHome(firstColdHost+primary)) // Files can vanish during the copy.
 		instances[primary].isCandidate.Store(true)
+		instances[firstColdHost+primary].usesPreviousRelease.Store(instances[primary].usesPreviousRelease.Load())
 	}
 	logEvent("  copies of %v, second side %v", primaries, isOnSecondSide)
 	hasSecondHosts.Store(true)

@@ -76,7 +76,7 @@ func registerKey(m *member, operation types.Operation) bool {
 	return waitUntil(*duration, func() bool { return isStopping.Load() || executeOperation(m, operation) }) && !isStopping.Load()
 }
 
-// startGateways registers the keys of h, and starts its gateways. The decryption key has to wait for protocol version 5.
+// startGateways registers the keys of h, and starts its gateways.
 func (h *hub) startGateways(firstNumber int) {
 	keyPath, key := generateKeyFile(h.name + "-payment.key")
 	decryptionPath, decryptionKey := generateKeyFile(h.name+"-decryption.key", "--decryption")
@@ -85,7 +85,6 @@ func (h *hub) startGateways(firstNumber int) {
 	gatewayKeys.Store(key, true)
 	registerKey(h.member, types.Operation{Kind: "change_keys", PaymentKeys: []types.PublicKey{key}})
 	go func() {
-		waitUntil(*duration, isVersion5)
 		if registerKey(h.member, types.Operation{Kind: "set_decryption_key", DecryptionKey: decryptionKey}) {
 			h.decryptionHeight.Store(tipHeight.Load())
 		}

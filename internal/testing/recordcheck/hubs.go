@@ -146,8 +146,6 @@ func (h *hub) readAccounts() {
 		for _, balance := range list.Balances {
 			accounts, totals, reserved = append(accounts, balance.Account), append(totals, balance.Balance), append(reserved, balance.Reserved)
 		}
-		// A gateway may use a node of the previous release.
-		e.mayBeStale = *previousRelease != ""
 		checkBalances(e, list.AtBlock, nil, accounts, totals)
 		checkReserved(e, list.AtBlock, nil, accounts, reserved)
 	}
@@ -201,10 +199,10 @@ func (h *hub) sendPayment(payee *hub) {
 	id, amount, to := generateID(), 20_000+amountCounter.Add(1), types.Account{Member: payee.name, Number: rand.Uint32N(3)}
 	path := "/v1/payments" + pickRandom([]string{"", "", "?wait=final"})
 	if drawPercent(35) {
-		if isVersion5() && drawPercent(5) {
+		if drawPercent(5) {
 			to.Number = missingAccountNumber
 		}
-		h.sendUntilDecided(path, formatCreditTransfer(id, to, amount, isVersion5() && drawPercent(75)), func(e *exchange) { checkStatusReport(e, amount) })
+		h.sendUntilDecided(path, formatCreditTransfer(id, to, amount, drawPercent(75)), func(e *exchange) { checkStatusReport(e, amount) })
 		reference := fmt.Sprintf("<%s>%s</%[1]s>", map[bool]string{true: "OrgnlUETR", false: "OrgnlEndToEndId"}[isUETR(id)], id)
 		request := formatDocument("pacs.028.001.03", "FIToFIPmtStsReq", formatHeader("")+"<TxInf>"+reference+"</TxInf>")
 		if e := h.sendGatewayRequest("/v1/payments", request); e.Status == 200 {
@@ -214,7 +212,7 @@ func (h *hub) sendPayment(payee *hub) {
 	}
 	request := map[string]any{"id": id, "to": to, "details": map[string]string{"Cdtr/Nm": formatCustomer(amount)}}
 	term := pickRandom([]string{"", "hold", "hold", "queue"})
-	if term != "" && isVersion5() {
+	if term != "" {
 		request[term] = (time.Millisecond + rand.N(maxHoldSlots**slot)).String()
 	}
 	if term == "queue" {
@@ -236,7 +234,7 @@ func (h *hub) sendPayment(payee *hub) {
 		})
 	case term == "queue" && drawPercent(50):
 		h.sendUntilDecided(path+"/cancel", "{}", func(e *exchange) { checkResolution(e, h.name, id, "canceled") })
-	case drawPercent(20) && isVersion5():
+	case drawPercent(20):
 		h.sendUntilDecided(path+"/recall", `{"reason":"DUPL"}`, func(e *exchange) { checkActionAnswer(e, h.name) })
 	default:
 		if e := pickRandom([]*hub{h, payee}).sendGatewayRequest(path, ""); e.Status == 200 && !strings.Contains(e.Answer, `"status":"unknown"`) &&
@@ -306,16 +304,6 @@ func findISOStatus(e *exchange) string {
 	return matches[len(matches)-1][1]
 }
 
-// predatesUpgrade reports whether e is the refusal of a message that the previous release may have paid.
-func predatesUpgrade(e *exchange) bool {
-	_, rest, _ := strings.Cut(e.Request, "<CreDtTm>")
-	text, _, _ := strings.Cut(rest, "<")
-	createdAt, err := time.Parse(time.RFC3339, text)
-	activationHeight := version5Height.Load()
-	return err == nil && *previousRelease != "" && e.Status == 409 && strings.Contains(e.Answer, "earlier_release") &&
-		(activationHeight == 0 || !createdAt.After(blocks[activationHeight].time))
-}
-
 // checkStatusReport checks a pacs.002 about the hub's payment of amount.
 func checkStatusReport(e *exchange, amount uint64) {
 	status := findISOStatus(e)
@@ -328,7 +316,7 @@ func checkStatusReport(e *exchange, amount uint64) {
 				(hasEnded && status == "ACSC" && code == codeSettled) || (hasEnded && status == "RJCT" && code != codeSettled)
 		}
 		isUnsent := e.Status == 422 && first == nil && strings.Contains(e.Request, fmt.Sprint("/", missingAccountNumber, "<"))
-		if !isRight || (e.Status != 200 && (status != "PDNG" || (!predatesUpgrade(e) && !isUnsent))) {
+		if !isRight || (e.Status != 200 && (status != "PDNG" || !isUnsent)) {
 			reportViolation("pacs.002 "+status, e, "first outcome %+v: %s", first, e.Answer)
 		}
 	})

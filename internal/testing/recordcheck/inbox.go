@@ -53,7 +53,6 @@ func parseCursor(cursor string) (height uint64, index uint32) {
 func (h *hub) followInbox(cursor string, answersEvents bool) {
 	var answers sync.WaitGroup
 	defer answers.Wait()
-	waitUntil(*duration, func() bool { return isVersion5() || isStopping.Load() })
 	var endHeight uint64
 	var lastError *exchange
 	for progressTime := time.Now(); ; time.Sleep(20 * time.Millisecond) {

@@ -35,7 +35,7 @@ var (
 	previousRelease = flag.String(
 		"previous-release",
 		"",
-		"directory with the marrow from which the network upgrades",
+		"directory with the marrow and marrow-lab of protocol version 5, from which the network upgrades",
 	)
 	basePort             = flag.Int("base-port", 20000, "first of 250 ports")
 	duration             = flag.Duration("duration", 90*time.Second, "duration of the load")
@@ -50,7 +50,7 @@ var (
 	liePercent           = flag.Int("lie-percent", 0, "percentage of false responses from each gateway's first -lying-nodes nodes")
 	lyingNodeCount       = flag.Int("lying-nodes", 1, "number of a gateway's three nodes that lie with -lie-percent")
 	retention            = flag.Duration("retention", 30*time.Second, "retention of every node")
-	groupBlockCount      = flag.Int("group-blocks", 64, "blocks that are pruned at once; 1,024 with -previous-release")
+	groupBlockCount      = flag.Int("group-blocks", 64, "blocks that are pruned at once")
 	persistentStoreCount = flag.Int("persistent-stores", 2, "nodes with a digest store in a directory")
 	archiveCount         = flag.Int("archives", 2, "nodes with their own archive")
 	bucketURL            = flag.String("bucket", "", "URL of an S3 bucket that replaces the archive directories")
@@ -74,8 +74,8 @@ type exchange struct {
 	MinHeight       uint64
 	Request, Answer string
 	code            string
-	// mayBeStale is set for a node of the previous release, which has another rule for stale reads.
-	mayBeStale bool
+	// usesPreviousRelease is that of the instance at Start.
+	usesPreviousRelease bool
 }
 
 func must[T any](value T, err error) T {
@@ -126,7 +126,7 @@ func reportViolation(rule string, e *exchange, format string, arguments ...any) 
 // sendRequest records the exchange and checks the format of an error. Status is 0 after a transport error.
 func sendRequest(node int, path string, body any, minHeight uint64, timeout time.Duration) *exchange {
 	e, method := &exchange{Node: node, Path: path, Start: time.Now(), MinHeight: minHeight}, "GET"
-	e.mayBeStale = instances[node].usesPreviousRelease.Load()
+	e.usesPreviousRelease = instances[node].usesPreviousRelease.Load()
 	var encoded []byte
 	if body != nil {
 		method, encoded = "POST", must(json.Marshal(body))
@@ -270,6 +270,7 @@ func main() {
 	}
 	isStopping.Store(true)
 	workers.Wait()
+	checkUpgrade()
 	checkFinalState()
 	stopCluster()
 	checkLogs()

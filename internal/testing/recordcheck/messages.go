@@ -40,9 +40,6 @@ func checkInitiationReport(e *exchange, amountsByID map[string]uint64) {
 	}
 	err := xml.Unmarshal([]byte(e.Answer), &report)
 	deferFinalCheck("pain.002 "+report.GroupStatus, func() {
-		if predatesUpgrade(e) && !strings.Contains(e.Answer, "RJCT") {
-			return
-		}
 		statusesByID, settledCount := map[string]string{}, 0
 		for _, payment := range report.Payments {
 			statusesByID[payment.ID] = payment.Status

@@ -43,6 +43,7 @@ type block struct {
 	time              time.Time
 	counts            apitypes.BlockCounts
 	rejections        []string
+	version           types.ProtocolVersion
 }
 
 type version struct{ height, value uint64 }
@@ -105,11 +106,7 @@ var (
 	sentSignatures sync.Map
 	// registrationCounts counts the settled register_incarnation operations of each validator.
 	registrationCounts = map[types.NodeID]int{}
-	// version5Height is the first height with protocol version 5, or 0 before that.
-	version5Height atomic.Uint64
 )
-
-func isVersion5() bool { return *previousRelease == "" || version5Height.Load() != 0 }
 
 // deferCheck runs check under modelMutex once the replay has reached height.
 func deferCheck(name string, height uint64, check func()) {
@@ -135,7 +132,7 @@ func initializeModel(data []byte) {
 	clear(reservedAmounts)
 	clear(accruedRewards)
 	must(0, json.Unmarshal(data, &genesis))
-	genesisHash, blockReward, blocks = genesis.Hash(), genesis.BlockReward, []block{{time: genesis.Time}}
+	genesisHash, blockReward, blocks = genesis.Hash(), genesis.BlockReward, []block{{time: genesis.Time, version: genesis.ProtocolVersion()}}
 	balances[types.Account{Member: "treasury"}], accountCounts["treasury"] = timeline{
 		{0, genesis.TreasuryBalance},
 	}, timeline{
@@ -469,7 +466,7 @@ func replayTransaction(b *types.Block, current *block, t *types.Transaction, lea
 			t,
 		)
 	}
-	if t.Operation == nil && t.UsesLegacyFormat != (b.Header.Version < 5) {
+	if t.UsesLegacyFormat || (b.Header.Version < newestVersion && hasThirdSecondaryID(t)) {
 		reportViolation("transaction format", nil, "height %d has version %d: %+v", height, b.Header.Version, t)
 	}
 	if includedHeight[t.Signature] == 0 {
@@ -542,15 +539,14 @@ func replayBlock(b *types.Block) {
 	current := block{
 		hash:        b.Header.Hash(),
 		outcomeRoot: b.Header.OutcomeRoot,
+		version:     b.Header.Version,
 		time:        genesis.Time.Add(time.Duration(b.Header.Slot) * *slot),
 	}
 	if (height > 1 && b.Header.ParentHash != blocks[height-1].hash) || !current.time.After(blocks[height-1].time) ||
 		b.CheckBody() != nil {
 		reportViolation("chain", nil, "block %d does not extend its parent", height)
 	}
-	if b.Header.Version >= 5 && version5Height.CompareAndSwap(0, height) {
-		logEvent("protocol version 5 from height %d", height)
-	}
+	recordVersion(&b.Header)
 	closeExpiredPayments(&b.Header, current.time)
 	for index, penalty := range b.Results.Penalties {
 		id := penalty.Validator

@@ -93,10 +93,6 @@ func findMember(name string) *member {
 
 // submitOpenPayments sends holds and queued payments, and meanwhile competing resolutions through other nodes.
 func submitOpenPayments() {
-	if !isVersion5() {
-		time.Sleep(*slot)
-		return
-	}
 	var batch []*signedTransaction
 	for range 1 + rand.IntN(16) {
 		batch = append(batch, buildOpenTransaction(pickRandom([]*member{pickMember(), pickQueueMember()})))

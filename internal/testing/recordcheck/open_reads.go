@@ -24,9 +24,9 @@ func hasSameItemFields(actual *apitypes.Entry, expected *entry) bool {
 		(expected.item == nil || actual.Details == expected.item.Details)
 }
 
-// checkReserved accepts an answer without amounts only for an earlier height, or from the previous release.
+// checkReserved accepts an answer without amounts only for an earlier height.
 func checkReserved(e *exchange, at apitypes.AtBlock, height *uint64, accounts []types.Account, amounts []string) {
-	if len(amounts) == 0 && (height != nil || e.mayBeStale || len(accounts) == 0) {
+	if len(amounts) == 0 && (height != nil || len(accounts) == 0) {
 		return
 	}
 	deferCheck("reserved amounts", at.Height, func() {
@@ -97,7 +97,7 @@ func checkOpenPayments(e *exchange, list *apitypes.OpenPaymentList, kind types.I
 
 // pickFeed returns the last segment of a path, and the list that it serves.
 func pickFeed() (string, *[]entry) {
-	if drawPercent(50) && isVersion5() {
+	if drawPercent(50) {
 		return "events", &events
 	}
 	return "entries", &entries
