@@ -16,6 +16,7 @@ import (
 
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -83,7 +84,7 @@ func TestEveryQueryOfTheDashboardHasAResult(t *testing.T) {
 	})), 0o600))
 	output, err := exec.Command("promtool", "test", "rules", testPath).CombinedOutput()
 	if errors.Is(err, exec.ErrNotFound) {
-		t.Skip(err)
+		prerequisite.Skipf(t, "%v", err)
 	} else if err != nil {
 		t.Errorf("promtool: %v: %s", err, output)
 	}

@@ -20,6 +20,7 @@ import (
 	"marlowe.example/marrow/internal/cli/app"
 	"marlowe.example/marrow/internal/node/nodetest"
 	"marlowe.example/marrow/internal/testing/lab/inject"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -35,7 +36,7 @@ func TestMain(m *testing.M) {
 func checkDiagnosis(t *testing.T, network *nodetest.Network, alerts []string, patterns ...string) {
 	t.Helper()
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip(err)
+		prerequisite.Skipf(t, "%v", err)
 	}
 	url, testPath := network.Nodes[0].API, filepath.Join(t.TempDir(), "test.yml")
 	var output []byte

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 func TestDevnetGatewaysServeCurlAndTheExampleHub(t *testing.T) {
@@ -32,7 +34,7 @@ func TestDevnetGatewaysServeCurlAndTheExampleHub(t *testing.T) {
 		t.Errorf("the hub has %d lines, expected under 100", lineCount)
 	}
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("node is not installed")
+		prerequisite.Skipf(t, "node is not installed")
 	}
 	w.requireNoError(os.Mkdir(w.resolvePath("answers"), 0o700))
 	w.requireSubstrings(w.runProgram(0, "node", hubPath, "marrow-devnet/gateway.token", payerURL, payeeURL, "answers").stdout,
@@ -52,15 +54,16 @@ func (w *workspace) validateAnswers(directory, expectedNames string) {
 	}
 	w.requireEqual("the answers' names", strings.Join(slices.Sorted(maps.Keys(pathsByName)), " "), expectedNames)
 	if os.Getenv("MARROW_VECTORS_DIR") == "" {
-		w.Skip("MARROW_VECTORS_DIR is not set")
+		prerequisite.Skipf(w, "MARROW_VECTORS_DIR is not set")
 	}
 	for name, paths := range pathsByName {
 		arguments, schemaPath := []string{"--noout", "--nonet"}, filepath.Join(os.Getenv("MARROW_VECTORS_DIR"), "iso20022", "xsd", name+".xsd")
 		if _, err := os.Stat(schemaPath); err == nil {
 			arguments = append(arguments, "--schema", schemaPath)
+		} else {
+			w.Run(name, func(t *testing.T) { prerequisite.Skipf(t, "MARROW_VECTORS_DIR has no schema of %s", name) })
 		}
 		w.runProgram(0, "xmllint", append(arguments, paths...)...)
-		w.Logf("xmllint %v: %d answers", arguments, len(paths))
 	}
 }
 

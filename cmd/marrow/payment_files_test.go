@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 func TestAmbiguousPaymentFilesSendNothing(t *testing.T) {
@@ -48,7 +50,7 @@ func TestPayFinishesUnderLoweredBlockLimits(t *testing.T) {
 func findISOVectors(t *testing.T) string {
 	directory := os.Getenv("MARROW_VECTORS_DIR")
 	if directory == "" {
-		t.Skip("MARROW_VECTORS_DIR is not set")
+		prerequisite.Skipf(t, "MARROW_VECTORS_DIR is not set")
 	}
 	return filepath.Join(directory, "iso20022")
 }
@@ -162,7 +164,7 @@ func TestStatusReportNeverRejectsAPaidPayment(t *testing.T) {
 
 func TestPayrollInThreeFormatsPaysEachRowOnce(t *testing.T) {
 	if _, err := exec.LookPath("soffice"); err != nil {
-		t.Skip("LibreOffice is not installed")
+		prerequisite.Skipf(t, "LibreOffice is not installed")
 	}
 	c := startCluster(t, 1)
 	rows := []string{"2027-01-ann,member1/1,1250.10,Grüße", "1001,member1/1,0.07,4711", "2027-01-eve,member1/1,19999.99,January"}

@@ -9,6 +9,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/process"
 	"marlowe.example/marrow/internal/operator/devnet"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -25,7 +26,7 @@ func (w *workspace) buildRelease(commit string) (path string) {
 	}
 	repository := testnet.Must(filepath.Abs(repositoryDirectory))
 	if w.newCommand("git", "-C", repository, "cat-file", "-e", commit+"^{commit}").Run() != nil {
-		w.Skipf("the source has no Git history with commit %s", commit)
+		prerequisite.Skipf(w, "the source has no Git history with commit %s", commit)
 	}
 	w.runProgram(0, "sh", "-ec", `mkdir "$1"; git -C "$0" archive "$1" | tar -x -C "$1"
 		go build -C "$1" -buildvcs=false -o marrow ./cmd/marrow`, repository, commit)

@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/signer"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -24,7 +25,7 @@ func TestTmpfsDirectoryMustBePrivate(t *testing.T) {
 	directory, err := os.MkdirTemp("/dev/shm", "marrow-test-")
 	defer os.Remove(directory)
 	if err != nil || !isOnTmpfs(directory) {
-		t.Skip("/dev/shm is no writable tmpfs")
+		prerequisite.Skipf(t, "/dev/shm is no writable tmpfs")
 	}
 	for mode, isUsable := range map[fs.FileMode]bool{0o700: true, fs.ModeSetgid | 0o700: true, 0o770: false} {
 		testnet.Must(0, os.Chmod(directory, mode))

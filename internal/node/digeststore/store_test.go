@@ -19,6 +19,7 @@ import (
 	"marlowe.example/marrow/internal/node/digeststore/postgrestest"
 	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -36,7 +37,7 @@ var storeKinds = map[string]func(testing.TB) openStore{
 	"tmpfs": func(t testing.TB) openStore {
 		directory, err := os.MkdirTemp("/dev/shm", "marrow-test-")
 		if err != nil {
-			t.Skip(err)
+			prerequisite.Skipf(t, "%v", err)
 		}
 		t.Cleanup(func() { os.RemoveAll(directory) })
 		return func(scope byte) signer.DigestStore {

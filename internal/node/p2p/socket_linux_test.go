@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -19,7 +20,7 @@ func TestPeerSocketsUseBBRWhereTheKernelHasIt(t *testing.T) {
 		expected = "bbr"
 	}
 	if err := selectAlgorithm("reno"); err != nil {
-		t.Skipf("the kernel has no choice of congestion control: %v", err)
+		prerequisite.Skipf(t, "the kernel has no choice of congestion control: %v", err)
 	}
 	if err := setSocketOptions(descriptor); err != nil {
 		t.Fatal(err)

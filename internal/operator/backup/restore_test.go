@@ -16,6 +16,7 @@ import (
 
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -84,7 +85,7 @@ func TestRestoreKeepsVolumes(t *testing.T) {
 
 func TestRestoreAsRootGivesTheFilesToTheOwnerOfTheHome(t *testing.T) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can change an owner")
+		prerequisite.Skipf(t, "only root can change an owner")
 	}
 	const ownerID = 4321
 	f := newFixture(t)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -96,7 +97,7 @@ func saveWithLibreOffice(t *testing.T, ids []string, localeID int) [][]string {
 
 func TestLibreOfficeMakesNoStableIDPayableAgain(t *testing.T) {
 	if _, err := exec.LookPath("soffice"); err != nil {
-		t.Skip("LibreOffice is not installed")
+		prerequisite.Skipf(t, "LibreOffice is not installed")
 	}
 	for name, localeID := range map[string]int{"en-US": 1033, "de-CH": 2055, "fr-FR": 1036, "pl-PL": 1045} {
 		t.Run(name, func(t *testing.T) {

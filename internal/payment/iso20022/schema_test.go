@@ -2,6 +2,7 @@ package iso20022
 
 import (
 	"bytes"
+	"encoding/xml"
 	"io"
 	"os"
 	"os/exec"
@@ -11,15 +12,21 @@ import (
 	"strings"
 	"testing"
 
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-// requireValidMessages validates messages against the schema called name. It skips t without that schema.
+// requireValidMessages validates messages against the schema called name. Without that schema, it checks their syntax and skips t.
 func requireValidMessages(t *testing.T, name string, messages ...string) {
 	t.Helper()
 	schemaPath := filepath.Join(os.Getenv("MARROW_VECTORS_DIR"), "iso20022", "xsd", name+".xsd")
 	if _, err := os.Stat(schemaPath); err != nil {
-		t.Skipf("MARROW_VECTORS_DIR has no schema of %s", name)
+		for _, message := range messages {
+			if err := xml.Unmarshal([]byte(message), new(struct{})); err != nil {
+				t.Fatalf("%v: %.2000s", err, message)
+			}
+		}
+		prerequisite.Skipf(t, "MARROW_VECTORS_DIR has no schema of %s", name)
 	}
 	arguments, directory := []string{"--noout", "--nonet", "--schema", schemaPath}, t.TempDir()
 	for index, message := range messages {

@@ -13,6 +13,7 @@ import (
 	"github.com/xuri/excelize/v2"
 
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -185,7 +186,7 @@ func buildFormulaWorkbook() *excelize.File {
 
 func TestFormulasThatLibreOfficeCalculatesArePaidUntilALibraryChangesAnInput(t *testing.T) {
 	if _, err := exec.LookPath("soffice"); err != nil {
-		t.Skip("LibreOffice is not installed")
+		prerequisite.Skipf(t, "LibreOffice is not installed")
 	}
 	const excelJSEngineID = 171027
 	directory := t.TempDir()

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 // UbinPayment is a payment between the banks with two indexes.
@@ -24,10 +26,10 @@ type UbinVector struct {
 }
 
 // ReadUbinVector skips the test t if the vectors are absent.
-func ReadUbinVector(t interface{ Skip(...any) }) (vector UbinVector) {
+func ReadUbinVector(t prerequisite.Test) (vector UbinVector) {
 	directory := os.Getenv("MARROW_VECTORS_DIR")
 	if directory == "" {
-		t.Skip("MARROW_VECTORS_DIR is unset")
+		prerequisite.Skipf(t, "MARROW_VECTORS_DIR is unset")
 	}
 	readFile := func(suffix string) []byte {
 		return Must(os.ReadFile(filepath.Join(directory, "ubin", "ubin-4-banks-5000-"+suffix)))

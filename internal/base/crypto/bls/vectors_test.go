@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 type hexBytes []byte
@@ -115,7 +117,7 @@ func buildVectorCheck(message, signature hexBytes, keys ...hexBytes) Check {
 func TestEthereumVectors(t *testing.T) {
 	root := os.Getenv("MARROW_VECTORS_DIR")
 	if root == "" {
-		t.Skip("MARROW_VECTORS_DIR is unset")
+		prerequisite.Skipf(t, "MARROW_VECTORS_DIR is unset")
 	}
 	paths, _ := filepath.Glob(filepath.Join(root, "bls12-381", "*", "*.json"))
 	directories := make(map[string]bool)

@@ -5,12 +5,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 func TestZIP215VectorsVerifyButCannotBeRegistered(t *testing.T) {
 	directory := os.Getenv("MARROW_VECTORS_DIR")
 	if directory == "" {
-		t.Skip("MARROW_VECTORS_DIR is unset")
+		prerequisite.Skipf(t, "MARROW_VECTORS_DIR is unset")
 	}
 	content, err := os.ReadFile(filepath.Join(directory, "zip215", "zip215.json"))
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"marlowe.example/marrow/internal/testing/prerequisite"
 )
 
 const maxLimb = 1<<52 - 1
@@ -14,7 +16,7 @@ var modulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(
 
 func requireSupport(tb testing.TB) {
 	if !Supported {
-		tb.Skip("AVX2 is not available")
+		prerequisite.Skipf(tb, "AVX2 is not available")
 	}
 }
 
