@@ -1,0 +1,16 @@
+# Checks of the lab that had been weakened
+
+**Found by** an audit of the tests that changed between 5a69bec9 and 6412435f.
+
+| Check | It had | It has | Test |
+| --- | --- | --- | --- |
+| `long/erased-stake.toml`, `long/old-backups.toml` | Twice the deadline of finality, and 15 minutes more for each wait | The limits of all other scenarios | |
+| `wan/lagging-node.toml` | Only a workload that passed | `lagging-node-peak.toml`, the one that had failed | |
+| Refused proofs with `expect_fork` | Two error texts, ignored from the start | Typed errors, each after a reported fork that its node has reached | `TestTamperedHistoryFails` |
+| Receipts of an unproven era | A count | An observed fork, and at most two blocks per height from the fork on | The same |
+| `wrong_format` | A pass if the genesis precedes version 5 | A pass within 16 slots of the upgrade | `TestWrongFormatPassesOnlyNearTheUpgrade` |
+| Skipped tests | No trace in CI | A list, and a failure for any reason that CI can remove | `TestEachSkipIsRecorded` |
+
+The checker does not know which branch a client follows, so it cannot require that a refused node is on the other one. A refusal in a stream names no node.
+
+The vectors lack four schemas, whose terms of use were not checked, so they are not in the repository. CI checks only the syntax of those messages, and lists the skips.
