@@ -488,6 +488,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A pruned node that could not use its snapshots reset itself to height 0](unusable-snapshot-reset-pruned-node.md)
 - [The checkpoint of an upgraded node counted as given](upgraded-checkpoint-counted-as-given.md)
 - [Full archive nodes all withdrew one group, or deleted what a late attestation covered](withdrawal-ties-and-pending-attestations.md)
+- [Archive nodes of two releases disagreed on a block's summary](summaries-of-two-releases.md)
 
 ### Limits of the API
 
@@ -683,5 +684,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Two client tests timed out under the race detector](proof-tests-timed-out.md)
 - [The simulator charged stray votes to the execution of blocks](stray-votes-charged-as-transfers.md)
 - [Tests failed on a busy machine](tests-that-assumed-speed.md)
+- [The record check tested no upgrade from 6412435f](record-check-of-the-upgrade.md)
+- [Checks of the lab that had been weakened](restored-checks-of-the-lab.md)
 - [Three tests checked less than at commit 3c61a0d](three-weakened-tests.md)
 - [Does the lab hide a bug by skipping entry proofs?](verified-reads-under-faults.md)

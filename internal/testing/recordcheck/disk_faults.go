@@ -2,10 +2,12 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -69,7 +71,9 @@ func restoreFromPeer(node int, hold time.Duration) {
 func restoreByCommand(node int, hold time.Duration) {
 	backup := filepath.Join(*directory, "command-backup")
 	defer os.RemoveAll(backup)
-	if _, err := runCommand(getNodeProgram(node, "marrow"), "backup", backup, "--home", getHome(node)); err != nil {
+	_, err := runCommand(getNodeProgram(node, "marrow"), "backup", backup, "--home", getHome(node))
+	// The exit code 3 leaves a copy that lacks old blocks, and that can be restored.
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); err != nil && (!hasExited || exit.ExitCode() != 3) {
 		// The command refuses a home whose earlier corruption the node has not found yet.
 		logEvent("  %.600v", err)
 		addCount("refused backups", 1)
