@@ -52,12 +52,12 @@ func Start(dependencies Dependencies) *Fetcher {
 }
 
 func (f *Fetcher) serveFrontier(_ wire.Peer, asked *request, respond func(codec.Value)) {
-	var response codec.Value
-	f.Context.Run(loop.LaneServe, func() {
+	f.Resolver.RespondFromLane(resolver.Live, loop.LaneServe, respond, func() codec.Value {
 		if frontier, err := f.Prover.ReadCachedHistory(asked.blockCount); err == nil {
-			response = &frontier
+			return &frontier
 		}
-	}, func() { respond(response) })
+		return nil
+	})
 }
 
 func (f *Fetcher) finishCheck() {

@@ -179,7 +179,7 @@ func (c *collection) fetchAttestation(asked *source, sent *request) {
 				return
 			}
 			// A disseminator would block this node for forwarding an invalid signature.
-			c.ctx.Run(loop.LaneIDs, func() {
+			c.ctx.Run(loop.LaneAttestations, func() {
 				message := sent.buildSignedMessage(c.ctx.GenesisHash)
 				if !ed25519.VerifyCached(node.TransportKey, message, answer.signature) {
 					answer = nil

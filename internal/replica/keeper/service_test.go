@@ -51,7 +51,11 @@ func newTestChain(version uint32) *testchain.Chain {
 }
 
 func newTestKeeper(chain *testchain.Chain, self types.NodeID, ids fixedIDs) *Keeper {
-	node := looptest.NewNetwork(1, chain.Genesis, chain.Scheme).AddNode(self)
+	return startTestKeeper(chain, looptest.NewNetwork(1, chain.Genesis, chain.Scheme).AddNode(self), ids)
+}
+
+func startTestKeeper(chain *testchain.Chain, node *looptest.Node, ids fixedIDs) *Keeper {
+	self := node.Peer.Node
 	node.Context.IDs = ids
 	table := peers.NewTable(node.Context, node.Peer.Instance)
 	relay.AttachRouter(node.Context, table, relay.Keys{Own: chain.TransportKeys[self], FindPublicKey: chain.FindTransportKey})

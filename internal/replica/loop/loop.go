@@ -30,8 +30,10 @@ const (
 	LaneExecute
 	// LaneSignatures verifies transactions ahead of their execution.
 	LaneSignatures
-	// LaneIDs attests the IDs that the node forwards, and checks the attestations of other keepers.
+	// LaneIDs searches the own index for the IDs that the node forwards.
 	LaneIDs
+	// LaneAttestations checks the attestations of other keepers, which replace a search that is slow.
+	LaneAttestations
 	// LaneKeeper is the first of ShardCount lanes that attest IDs for peers.
 	LaneKeeper
 	// LaneSlasher owns the vote index.

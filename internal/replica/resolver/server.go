@@ -94,7 +94,7 @@ func (s *server[T]) countQueued() int { return s.queues[0].Len() + s.queues[1].L
 func (s *server[T]) serveRequests() {
 	ctx, uplink := s.resolver.ctx, &s.resolver.uplink
 	for !s.isBusy && s.countQueued() > 0 {
-		if delay := uplink.getDelay(s.Class); delay > 0 {
+		if delay := max(uplink.getDelay(s.Class), uplink.getLoopDelay()); delay > 0 {
 			s.trigger.RunBy(ctx.Elapsed() + delay)
 			return
 		}
@@ -107,6 +107,7 @@ func (s *server[T]) serveRequests() {
 			continue
 		}
 		s.isBusy = true
+		startTime := ctx.Elapsed()
 		s.Handle(next.peer, next.request, func(body codec.Value) {
 			wait := min((ctx.Elapsed() - next.receivedAt).Microseconds(), math.MaxUint32)
 			response := &Envelope{WaitMicroseconds: uint32(wait), IsRefused: body == nil}
@@ -124,6 +125,7 @@ func (s *server[T]) serveRequests() {
 				s.trigger.RunSoon()
 			}
 		})
+		uplink.chargeLoopTime(ctx.Elapsed() - startTime)
 	}
 }
 

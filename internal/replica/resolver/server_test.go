@@ -109,3 +109,33 @@ func TestBulkRequestsDelayNoOthersAndExpireInTheQueue(t *testing.T) {
 		t.Fatalf("%d bulk requests were handled, expected the 2 that waited for under 3 slots", bulkCount)
 	}
 }
+
+// busyEnv adds the time that handlers have taken to the clock.
+type busyEnv struct {
+	loop.Env
+	workTime time.Duration
+}
+
+func (e *busyEnv) Elapsed() time.Duration { return e.Env.Elapsed() + e.workTime }
+
+func TestHandlersTakeABoundedShareOfTheLoop(t *testing.T) {
+	c := newCluster(t, 1, resolver.Blocking)
+	server, flooder := c.servers[0], c.addNode(9).Context
+	env := &busyEnv{Env: server.Context.Env}
+	server.Context.Env = env
+	// The responses are small, so the limit on bytes does not slow them.
+	resolver.Serve(server.resolver, resolver.Service[resolver.Encoded]{
+		Kind: testKind, Class: resolver.Blocking, MaxQueuedPerNode: 64,
+		Handle: func(_ wire.Peer, _ *resolver.Encoded, respond func(codec.Value)) {
+			env.workTime += 20 * time.Millisecond
+			respond(new(resolver.Encoded))
+		},
+	})
+	flooder.RunEvery(5*time.Millisecond, func() {
+		loop.Call(flooder, server.Peer, testKind, new(resolver.Encoded), slot, func(*resolver.Envelope, error) {})
+	})
+	c.RunFor(20 * slot)
+	if share := env.workTime.Seconds() / env.Elapsed().Seconds(); share < 0.3 || share > 0.36 {
+		t.Errorf("the handlers took %.2f of the loop's time, expected a third", share)
+	}
+}

@@ -24,6 +24,8 @@ type uplink struct {
 	// budgets pace the bytes, and workBudgets the time on lanes.
 	budgets     [classCount]ratelimit.Budget
 	workBudgets [loop.LaneCount]ratelimit.Budget
+	// loopBudget paces the time that the handlers of all services take on the loop.
+	loopBudget  ratelimit.Budget
 	nodeBudgets map[types.NodeID]ratelimit.Budget
 }
 
@@ -59,6 +61,17 @@ func (u *uplink) chargeWork(class Class, lane loop.Lane, workTime time.Duration)
 	u.workBudgets[lane].Charge(now, workTime*time.Duration(divisor))
 	// A long job has mostly waited, for example for a disk or during a pause of the process.
 	u.workBudgets[lane].LimitDebt(now, u.ctx.Slot)
+}
+
+func (u *uplink) getLoopDelay() time.Duration {
+	return u.loopBudget.GetDelay(u.ctx.Elapsed(), u.ctx.Slot/2)
+}
+
+// chargeLoopTime takes wall time, so it forgives all but a short delay: the process may have been paused.
+func (u *uplink) chargeLoopTime(workTime time.Duration) {
+	now := u.ctx.Elapsed()
+	u.loopBudget.Charge(now-workTime, workTime*time.Duration(u.tuning.WorkDivisor))
+	u.loopBudget.LimitDebt(now, u.ctx.Slot/2+u.tuning.MaxServerWait)
 }
 
 func (u *uplink) computeCost(sizeBytes int) time.Duration {
