@@ -272,7 +272,10 @@ func (t *pendingTable) readStatuses(digests []types.IDDigest) ([]types.Status, m
 				statuses[index] = types.StatusExpired
 			}
 		}
-		if entry := t.ids.Get(digest); entry != nil {
+		if entry := t.ids.Get(digest); entry != nil && entry.hasMissedBlocks {
+			// The mempool drops its transactions after a snapshot sync.
+			statuses[index] = types.StatusUnknown
+		} else if entry != nil {
 			statuses[index] = types.StatusPending
 			entries[index] = entry
 		}

@@ -18,6 +18,8 @@ const (
 	defaultMaxQueueDelay = time.Second
 	// maxGroupItems bounds the work that delays a small submission behind large ones.
 	maxGroupItems = 4096
+	// A member with at most maxSmallMemberItems queued does not wait for a turn of each busy member.
+	maxSmallMemberItems = 64
 	// groupInterval separates the starts of groups unless they are full. A group shares one signature batch, ID check
 	// and loop event. busyGroupInterval applies from minBusyWaiters waiting requests or minBusyTransfers
 	// pending transfers, and gives 8,000 requests/s groups of 160.
@@ -42,9 +44,11 @@ type admissionQueue struct {
 	maxDelay    time.Duration
 	mutex       sync.Mutex
 	submissions fairqueue.Queue[string, *submission]
-	itemCounts  fairshare.Counter
-	isClosed    bool
-	sizeBytes   atomic.Int64
+	// smallSubmissions precede the others in up to half of each group.
+	smallSubmissions fairqueue.Queue[string, *submission]
+	itemCounts       fairshare.Counter
+	isClosed         bool
+	sizeBytes        atomic.Int64
 	// wakeup has an element while submissions may not be empty.
 	wakeup chan struct{}
 	// urgent has an element after a submission that does not wait for finality, or that fills a group.
@@ -93,9 +97,12 @@ func (q *admissionQueue) push(s *submission) error {
 		return errQueueFull
 	}
 	s.queuedAt, s.admitted = time.Now(), make(chan error, 1)
-	q.itemCounts.AddAmount(s.member, s.getWeight())
 	q.sizeBytes.Add(s.sizeBytes)
-	q.submissions.Push(s.member, s)
+	if q.itemCounts.AddAmount(s.member, s.getWeight()) <= maxSmallMemberItems && q.submissions.CountValues(s.member) == 0 {
+		q.smallSubmissions.Push(s.member, s)
+	} else {
+		q.submissions.Push(s.member, s)
+	}
 	if !s.waitsForFinality || q.itemCounts.GetTotal() >= maxGroupItems {
 		sendSignal(q.urgent)
 	}
@@ -111,17 +118,32 @@ func (q *admissionQueue) popGroup() (submissions group, hasMore bool) {
 	case <-q.urgent:
 	default:
 	}
-	for itemCount, now := 0, time.Now(); itemCount < maxGroupItems && q.submissions.Len() > 0; {
-		if _, s := q.submissions.Pop(); now.Sub(s.queuedAt) > q.maxDelay {
+	for itemCount, now := 0, time.Now(); itemCount < maxGroupItems && q.countSubmissions() > 0; {
+		if s := q.popSubmission(itemCount < maxGroupItems/2); now.Sub(s.queuedAt) > q.maxDelay {
 			q.finishLocked(s, errQueueFull)
 		} else {
 			submissions, itemCount = append(submissions, s), itemCount+s.getWeight()
 		}
 	}
-	if hasMore = q.submissions.Len() > 0; hasMore {
+	if hasMore = q.countSubmissions() > 0; hasMore {
 		sendSignal(q.wakeup)
 	}
 	return submissions, hasMore
+}
+
+// countSubmissions requires mutex.
+func (q *admissionQueue) countSubmissions() int {
+	return q.submissions.Len() + q.smallSubmissions.Len()
+}
+
+// popSubmission requires mutex, and a submission.
+func (q *admissionQueue) popSubmission(prefersSmall bool) (s *submission) {
+	if q.submissions.Len() == 0 || (prefersSmall && q.smallSubmissions.Len() > 0) {
+		_, s = q.smallSubmissions.Pop()
+	} else {
+		_, s = q.submissions.Pop()
+	}
+	return s
 }
 
 // finishGroup returns popped submissions to their requests, with the result of their admission.
@@ -143,9 +165,8 @@ func (q *admissionQueue) finishLocked(s *submission, err error) {
 func (q *admissionQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for q.isClosed = true; q.submissions.Len() > 0; {
-		_, s := q.submissions.Pop()
-		q.finishLocked(s, context.Canceled)
+	for q.isClosed = true; q.countSubmissions() > 0; {
+		q.finishLocked(q.popSubmission(true), context.Canceled)
 	}
 }
 
@@ -155,8 +176,12 @@ func (in *Ingress) runWorkers(ctx context.Context, workerCount int) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	screening, admitting := make(chan struct{}, workerCount), make(chan struct{}, workerCount)
+	remote := &remoteAdmitter{isolated: map[string]isolation{}, finish: in.queue.finishGroup, admit: func(submissions group) (map[string]int, error) {
+		err := in.admitSubmissions(ctx, submissions)
+		return submissions.countOldIDs(in.config.History.PeekCoverage().MissingIDHeight), err
+	}}
 	remoteGroups := &groupMerger{selectInterval: in.selectLookupInterval, workers: &workers, admit: func(submissions group) {
-		in.queue.finishGroup(submissions, in.admitSubmissions(ctx, submissions))
+		remote.admitGroup(ctx, submissions)
 	}}
 	for {
 		select {

@@ -3,6 +3,7 @@ package ingress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -27,6 +28,21 @@ func TestFloodingMemberNeitherDisplacesNorDelaysOthers(t *testing.T) {
 	second, _ := queue.popGroup()
 	if !slices.Contains(append(first, second...), small) {
 		t.Error("another member's submission is not in the next two groups")
+	}
+}
+
+func TestSmallMemberDoesNotWaitForEachBusyMember(t *testing.T) {
+	queue, small := newAdmissionQueue(time.Minute), newQueuedSubmission("acme", 1)
+	for index := range 32 {
+		if err := queue.push(newQueuedSubmission(fmt.Sprint("busy-", index), maxGroupItems/2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := queue.push(small); err != nil {
+		t.Fatal(err)
+	}
+	if first, _ := queue.popGroup(); !slices.Contains(first, small) || len(first) == 1 {
+		t.Errorf("the first group has %d submissions, expected the small one and busy ones", len(first))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/replica/mempool"
 	"marlowe.example/marrow/types"
 )
 
@@ -19,10 +20,14 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 		if s.at.Height == s.checkedHeight || s.hasOnlyOutcomes() {
 			return nil
 		}
-		if hasReopened := in.reopenInvalidTransactions(s); hasReopened || s.hasMissedBlocks || s.hasUntrackedAnswer() || in.listStalledItems(s) != nil {
+		hasMissedBlocks := s.hasMissedBlocks
+		if hasReopened := in.reopenInvalidTransactions(s); hasReopened || hasMissedBlocks || s.hasUntrackedAnswer() || in.listStalledItems(s) != nil {
 			if err := in.admitSubmissions(ctx, group{s}); err != nil {
 				return err
 			}
+		}
+		if hasMissedBlocks {
+			in.forwardAgain(ctx, s)
 		}
 		if s.checkedHeight = s.at.Height; ctx.Err() != nil || !time.Now().Before(deadline) {
 			break
@@ -31,13 +36,31 @@ func (in *Ingress) waitForAnswers(ctx context.Context, s *submission, deadline t
 	return nil //nolint:nilerr // The end of ctx ends the wait, and the items are answered as pending.
 }
 
+// isPending reports whether the mempool took the transaction, and all its items wait for their outcomes.
+func (t *transaction) isPending() bool {
+	return t.isForwarded && !slices.ContainsFunc(t.items, func(i item) bool { return !i.isTracked() })
+}
+
+// forwardAgain passes the pending transactions of s, which has just been admitted again, to the mempool. A snapshot sync empties that.
+func (in *Ingress) forwardAgain(ctx context.Context, s *submission) {
+	var pending []*mempool.Transaction
+	for index := range s.transactions {
+		if transaction := &s.transactions[index]; transaction.isPending() && !transaction.hasKnownID {
+			pending = append(pending, transaction.raw)
+		}
+	}
+	if len(pending) > 0 {
+		// A refusal must not reach the client, because the first copy can still settle. The client sends a pending transaction again.
+		_, _ = in.config.Node.AddTransactions(ctx, pending, s.checkedHeight)
+	}
+}
+
 // reopenInvalidTransactions marks for another admission the pending transactions that the
 // ledger now refuses, as after a key change. No block includes those, but the mempool keeps them.
 func (in *Ingress) reopenInvalidTransactions(s *submission) (hasReopened bool) {
 	for index := range s.transactions {
 		transaction := &s.transactions[index]
-		isPending := transaction.isForwarded && !slices.ContainsFunc(transaction.items, func(i item) bool { return !i.isTracked() })
-		if isPending && in.config.Ledger.CheckTransaction(transaction.raw.RawTransaction) != nil {
+		if transaction.isPending() && in.config.Ledger.CheckTransaction(transaction.raw.RawTransaction) != nil {
 			transaction.isForwarded, hasReopened = false, true
 		}
 	}
