@@ -8,6 +8,9 @@ const MaxExcerptEntries = 256
 // MaxProofSelectors bounds the accounts and members of GET /v1/balance-proof.
 const MaxProofSelectors = 64
 
+// MaxProofAccounts bounds the accounts of a balance proof that names several members. Each takes up to 24 bytes.
+const MaxProofAccounts = 1 << 20
+
 // StepList is the response of GET /v1/steps.
 type StepList struct {
 	CurrentEra uint64 `json:"current_era"`

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 
 	"marlowe.example/marrow/apitypes"
 	"marlowe.example/marrow/types"
@@ -42,11 +41,16 @@ func (c *Client) verifyBulkBalances(ctx context.Context, accounts []types.Accoun
 	}
 	selectors, indexesBySelector := selectAccounts(accounts)
 	group, isProven, reserved := balanceProver{client: c}, true, make([]uint64, len(accounts))
-	for chunk := range slices.Chunk(selectors, apitypes.MaxProofSelectors) {
+	for remaining, chunkSize := selectors, apitypes.MaxProofSelectors; len(remaining) > 0; {
+		chunk := remaining[:min(len(remaining), chunkSize)]
 		group.selector, group.otherSelectors, group.proven = chunk[0], chunk[1:], nil
-		if hasProof, err := group.ensureProof(ctx, header); !hasProof {
+		if hasProof, err := group.ensureProof(ctx, header); GetCode(err) == CodeTooLarge && len(chunk) > 1 {
+			chunkSize = len(chunk) / 2
+			continue
+		} else if !hasProof {
 			return 0, err
 		}
+		remaining = remaining[len(chunk):]
 		for offset, selector := range chunk {
 			if chunk[0] == selectors[0] {
 				firstHeight = max(firstHeight, group.allProven[offset].FirstHeight)

@@ -496,17 +496,24 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [`POST /v1/balances` accepted 50,001 accounts](balances-account-limit.md)
 - [Many busy members got a small one refused](busy-members-shut-out-a-small-one.md)
 - [Connections, unfinished headers and buffered bodies exhausted memory](connections-exhausted-memory.md)
+- [One client's connections evicted another's](evictions-hit-other-clients.md)
 - [An empty amount returned a whole payment](empty-json-values.md)
 - [One entry page took 1.7 GiB](entry-page-memory.md)
 - [Streams of final outcomes stopped finality](final-outcome-streams-stopped-finality.md)
 - [HEAD on a stream leaked its permit](head-request-on-a-stream.md)
 - [Connections without the token exhausted memory](http2-frame-buffers.md)
 - [A build with Go 1.27 dropped HTTP/2 requests](http2-hooks-in-go-1-27.md)
+- [A keeper's hedge queued behind the job that it hedged](keeper-hedge-queued-behind-its-job.md)
 - [Retries of members without a keeper filled their node](keeperless-retries.md)
 - [A lookup of many old blocks never finished](lookup-of-many-old-blocks.md)
 - [Lookups of old IDs exhausted memory](lookups-retained-batches.md)
+- [Merged groups shared one member's errors and delays](merged-groups-shared-errors-and-delays.md)
 - [Responses lacked `Retry-After` and `Marrow-Disputed`](missing-response-headers.md)
+- [Some requests of peers had no budget of CPU time](peer-request-budgets.md)
+- [Dropped transactions stayed pending after a snapshot sync](pending-after-a-snapshot-sync.md)
+- [Readers of one route delayed everyone](route-budgets.md)
 - [Scheduled reads held back receipts](scheduled-reads-held-back-receipts.md)
+- [A small member waited for a turn of each busy one](small-member-waited-for-each-busy-one.md)
 - [Stalled uploads shut out other members](stalled-uploads.md)
 - [Statements of accepted holds exhausted a node's memory](statements-of-holds-exhausted-memory.md)
 - [Unread responses without a body exhausted memory](streams-outside-handlers.md)

@@ -18,6 +18,8 @@ import (
 const (
 	maxUndoneBlocks  = 1024
 	maxUndoneEntries = 8 << 20
+	// undoneEntriesPerStep take a few milliseconds.
+	undoneEntriesPerStep = 1 << 15
 )
 
 // AccountPath is exported because Huma skips unexported embedded structs.
@@ -93,10 +95,13 @@ func (s *balanceServer) getBalanceProof(ctx context.Context, input *balanceProof
 		}
 		selectors = append(selectors, selector)
 	}
-	if s.config.Ledger.Registry().Height == 0 {
+	registry := s.config.Ledger.Registry()
+	if registry.Height == 0 {
 		return nil, newUnfinalizedProblem(1, 0)
 	}
-	s.config.Yield()
+	if err := checkProofSize(registry, selectors); err != nil {
+		return nil, err
+	}
 	proof := s.config.Ledger.GetBalanceProof(selectors...)
 	if proof == nil && s.config.Node.GetStatus().State == apitypes.StateHalted {
 		return nil, apitypes.NewProblem(apitypes.CodeHalted, "the node has halted at the height of a snapshot, and cannot prove balances")
@@ -108,6 +113,20 @@ func (s *balanceServer) getBalanceProof(ctx context.Context, input *balanceProof
 		return nil, err
 	}
 	return s.encodeBinaryOutput(proof.Height, proof), nil
+}
+
+// checkProofSize accepts one member of any size, because its proof cannot be divided.
+func checkProofSize(registry *ledger.Registry, selectors []types.AccountSelector) error {
+	var memberCount, accountCount uint64
+	for _, selector := range selectors {
+		if member := registry.FindMember(selector.Member); member != nil && selector.IsWildcard {
+			memberCount, accountCount = memberCount+1, accountCount+uint64(member.AccountCount)
+		}
+	}
+	if memberCount > 1 && accountCount > apitypes.MaxProofAccounts {
+		return apitypes.NewProblem(apitypes.CodeTooLarge, "the %d members have %d accounts, the limit for several members is %d", memberCount, accountCount, apitypes.MaxProofAccounts)
+	}
+	return nil
 }
 
 type memberBalancesInput struct {
@@ -259,6 +278,11 @@ func (s *balanceServer) rewindBalances(ctx context.Context, accounts []types.Acc
 		}
 		if entryCount++; entryCount > maxUndoneEntries {
 			return at, tooOld
+		}
+		if entryCount%undoneEntriesPerStep == 0 {
+			if err := s.replaceWorker(ctx, bulkRead); err != nil {
+				return at, err
+			}
 		}
 		addChange(entry.From, -entry.Amount)
 		addChange(entry.To, entry.Amount)

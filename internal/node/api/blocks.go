@@ -124,7 +124,6 @@ func (s *blockServer) getRawBlock(ctx context.Context, input *HeightPath) (*outp
 	if err := cmp.Or(s.checkFinalized(ctx, input.Height), s.checkUnsuspected(input.Height)); err != nil {
 		return nil, err
 	}
-	s.config.Yield()
 	block, err := s.config.History.ReadBlock(input.Height)
 	if err != nil {
 		return nil, err

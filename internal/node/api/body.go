@@ -160,13 +160,7 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	data, err := body.readAll(r.ContentLength)
 	body.exchange.discardBody()
 	if err == nil {
-		err = s.replacePermit(r, p.limiter)
-	}
-	if err == nil && p.hasBulkBodies && len(data) >= minBulkReadBodyBytes {
-		var release func()
-		release, err = s.acquireWorker(r.Context(), bulkRead)
-		defer release()
-		w = releasingWriter{w, release}
+		err = s.enterBudget(r, len(data))
 	}
 	var response any
 	if err == nil {
@@ -177,6 +171,12 @@ func (s *Server) servePost(p *policy, w http.ResponseWriter, r *http.Request, ha
 	}
 	if p.paceAnswer != nil {
 		p.paceAnswer(r.Context(), body.exchange.attempt, max(r.ContentLength, 0), response, err)
+	} else if errors.Is(err, errBodyBudget) {
+		// No worker bounds the reading of bodies, so this refusal takes as long as one after a queue.
+		select {
+		case <-time.After(maxReadQueueDelay):
+		case <-r.Context().Done():
+		}
 	}
 	if err == nil {
 		err = s.writeJSON(w, response)

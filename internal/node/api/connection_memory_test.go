@@ -21,7 +21,6 @@ import (
 
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -88,16 +87,14 @@ func TestConnectionsShareOneMemoryLimit(t *testing.T) {
 }
 
 func TestSmallConnectionsDoNotEvictAnotherClientsUpload(t *testing.T) {
-	knownissue.ExpectFailure(t, "A token holder can delay other clients of its node.", "the node has closed the upload", func(t *testing.T) {
-		const header = "POST /v1/balances HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000002\r\n\r\n"
-		_, node := startSerialNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 8 << 20 }})
-		uploading := dialNode(t, node)
-		testnet.Must(sendRequest(uploading, header+strings.Repeat(" ", 1_000_000)))
-		for range 200 {
-			_, _ = sendRequest(dialNode(t, node), header) // The node may close these connections.
-		}
-		if _, err := sendRequest(uploading, "{}"); err != nil {
-			t.Errorf("the node has closed the upload: %v", err)
-		}
-	})
+	const header = "POST /v1/balances HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1000002\r\n\r\n"
+	_, node := startSerialNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 8 << 20 }})
+	uploading := dialNode(t, node)
+	testnet.Must(sendRequest(uploading, header+strings.Repeat(" ", 1_000_000)))
+	for range 200 {
+		_, _ = sendRequest(dialNode(t, node), header) // The node may close these connections.
+	}
+	if _, err := sendRequest(uploading, "{}"); err != nil {
+		t.Errorf("the node has closed the upload: %v", err)
+	}
 }

@@ -49,6 +49,7 @@ func (s *evidenceServer) submitEvidence(r *http.Request, input *apitypes.Evidenc
 	if count := len(input.Votes) + len(input.Evidence); count == 0 || count > apitypes.MaxDocumentsPerRequest {
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "request has %d votes and evidence records, expected 1 to %d", count, apitypes.MaxDocumentsPerRequest)
 	}
+	getExchange(r).releaseWorker() // The replica verifies it within a budget of its own.
 	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
 	defer cancel()
 	sender := getHostname(r.RemoteAddr)
@@ -142,6 +143,7 @@ func (s *evidenceServer) exportEvidence(ctx context.Context, input *validatorInp
 }
 
 func (s *evidenceServer) submitForkReport(r *http.Request, report *types.ForkReport) (*apitypes.ForkReportResult, error) {
+	getExchange(r).releaseWorker() // The replica verifies it within a budget of its own.
 	ctx, cancel := context.WithTimeout(r.Context(), evidenceTimeout)
 	defer cancel()
 	if err := s.reportPermit.Acquire(ctx, 1); err != nil {

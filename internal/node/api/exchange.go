@@ -21,6 +21,10 @@ type exchange struct {
 	// limiter has given the request a permit, or is nil. wait belongs to the monitor's mutex.
 	limiter *limiter.Limiter
 	wait    clientWait
+	// budget is that of the route. endLease is nil unless the request holds a worker of class.
+	budget   *routeBudget
+	endLease func()
+	class    readClass
 	// While all unsent responses fit in maxBytesWithoutPermit, Write releases the permit, so that a slow reader blocks nobody.
 	maxBytesWithoutPermit int64
 	// creditEnd is the duration after startTime until which the bytes that the client has read keep it from counting as stalled.
@@ -42,7 +46,9 @@ type exchange struct {
 
 type exchangeKey struct{}
 
-func getExchange(r *http.Request) *exchange { return r.Context().Value(exchangeKey{}).(*exchange) }
+func getExchange(r *http.Request) *exchange { return getContextExchange(r.Context()) }
+
+func getContextExchange(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
 // serveExchange calls the handler with an exchange.
 func (f *Front) serveExchange(w http.ResponseWriter, r *http.Request, handler http.Handler) {
@@ -111,6 +117,7 @@ func (e *exchange) discardBody() {
 func (e *exchange) Unwrap() http.ResponseWriter { return e.ResponseWriter }
 
 func (e *exchange) Write(data []byte) (writtenBytes int, err error) {
+	e.releaseWorker()
 	if e.maxBytesWithoutPermit > 0 && e.monitor.canHoldResponse(len(data), e.maxBytesWithoutPermit) {
 		e.releasePermit()
 	}
@@ -146,6 +153,7 @@ func (e *exchange) extendDeadline() {
 
 // FlushError serves http.ResponseController.
 func (e *exchange) FlushError() error {
+	e.releaseWorker()
 	e.monitor.beginWait(e, nil, 0)
 	defer e.monitor.endWait(e)
 	e.hasBufferedData = false

@@ -98,6 +98,8 @@ func (s *feedServer) streamFeed(stream *eventStream, input *entryStreamInput, fe
 
 // followFeed writes the events of feed from its first position on, until that fails. The stream's buffer must be empty.
 func (s *feedServer) followFeed(stream *eventStream, feed feedRange) (err error) {
+	// A chunk can be shared, so it has a worker of its own.
+	getContextExchange(stream.ctx).releaseWorker()
 	for isFirst := true; err == nil; isFirst = false {
 		// A cursor from a node that is ahead must not move back. One at the tip gets a progress event.
 		if tipHeight := s.config.History.Coverage().Height; feed.from.Height <= tipHeight || (isFirst && feed.from == history.Position{Height: tipHeight + 1}) {

@@ -27,7 +27,6 @@ func (s *blockServer) getItemProof(ctx context.Context, input *itemProofInput) (
 	for index, height := range input.Heights {
 		positions[index] = history.Position{Height: height, Index: input.Indexes[index]}
 	}
-	s.config.Yield()
 	proof, err := s.config.History.ProveItems(ctx, positions, input.Height)
 	if errors.Is(err, history.ErrInvalidPositions) {
 		return nil, apitypes.NewProblem(apitypes.CodeInvalidRequest, "%v", err)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -98,37 +99,107 @@ func (c *connection) changeUsage(deltaBytes, requestDelta int64) {
 	}
 }
 
-// evictConnections closes the oldest connections that are idle or lack the token, and then the largest ones.
-// It frees a sixteenth of the limit, which amortizes the sort.
+// evictionCandidate is a connection with its usage at the start of an eviction.
+type evictionCandidate struct {
+	memoryUsage
+	connection   *connection
+	isAuthorized bool
+}
+
+// evictConnections frees a sixteenth of the limit, which amortizes the sort.
 func (b *memoryBudget) evictConnections() {
 	b.evictionMutex.Lock()
 	defer b.evictionMutex.Unlock()
 	if b.usedBytes.Load() <= b.limitBytes {
 		return
 	}
-	type candidate struct {
-		memoryUsage
-		connection *connection
-	}
-	var idle, busy []candidate
+	var candidates []evictionCandidate
 	for key := range b.connections.Range {
 		c := key.(*connection)
 		c.usageMutex.Lock()
-		if c.usage.requestCount == 0 || !c.isAuthorized.Load() {
-			idle = append(idle, candidate{c.usage, c})
-		} else {
-			busy = append(busy, candidate{c.usage, c})
-		}
+		candidates = append(candidates, evictionCandidate{c.usage, c, c.isAuthorized.Load()})
 		c.usageMutex.Unlock()
 	}
-	slices.SortFunc(idle, func(left, right candidate) int { return left.activeTime.Compare(right.activeTime) })
-	slices.SortFunc(busy, func(left, right candidate) int {
-		return cmp.Or(cmp.Compare(right.sizeBytes, left.sizeBytes), left.activeTime.Compare(right.activeTime))
-	})
-	for _, next := range append(idle, busy...) {
+	for next := range orderEvictions(candidates, b.limitBytes/32) {
 		if b.usedBytes.Load() <= b.limitBytes-b.limitBytes/16 {
 			return
 		}
-		_ = next.connection.Close() // It fails if its client has closed it.
+		_ = next.Close() // It fails if its client has closed it.
 	}
+}
+
+// orderEvictions first yields the oldest connections without the token, until those hold at most newBytes: a member's
+// new connection has not shown it yet. Each further one is of the IP address that has the most memory.
+func orderEvictions(candidates []evictionCandidate, newBytes int64) iter.Seq[*connection] {
+	return func(yield func(*connection) bool) {
+		slices.SortFunc(candidates, func(left, right evictionCandidate) int { return left.activeTime.Compare(right.activeTime) })
+		var unauthorizedBytes int64
+		for _, next := range candidates {
+			if !next.isAuthorized {
+				unauthorizedBytes += next.sizeBytes
+			}
+		}
+		var hosts []*hostUsage
+		usageByHost := map[string]*hostUsage{}
+		for _, next := range candidates {
+			if !next.isAuthorized && unauthorizedBytes > newBytes {
+				if unauthorizedBytes -= next.sizeBytes; !yield(next.connection) {
+					return
+				}
+				continue
+			}
+			host := getHostname(next.connection.RemoteAddr().String())
+			if usageByHost[host] == nil {
+				usageByHost[host] = new(hostUsage)
+				hosts = append(hosts, usageByHost[host])
+			}
+			usageByHost[host].addConnection(next)
+		}
+		for _, host := range hosts {
+			slices.SortFunc(host.busy, func(left, right evictionCandidate) int {
+				return right.connection.acceptTime.Compare(left.connection.acceptTime)
+			})
+		}
+		for len(hosts) > 0 {
+			largest := slices.MaxFunc(hosts, func(left, right *hostUsage) int { return cmp.Compare(left.sizeBytes, right.sizeBytes) })
+			if largest.sizeBytes <= 0 || !yield(largest.removeConnection()) {
+				return
+			}
+		}
+	}
+}
+
+// hostUsage has the connections of one IP address. idle starts with the oldest, and busy with the newest.
+type hostUsage struct {
+	idle, busy []evictionCandidate
+	sizeBytes  int64
+}
+
+func (h *hostUsage) addConnection(added evictionCandidate) {
+	if h.sizeBytes += added.sizeBytes; added.requestCount == 0 || !added.isAuthorized {
+		h.idle = append(h.idle, added)
+	} else {
+		h.busy = append(h.busy, added)
+	}
+}
+
+// removeConnection returns an idle connection, or else the oldest that holds as much as all later ones.
+// Clients behind one proxy cannot be told apart, but none is closed for a crowd that came after it.
+func (h *hostUsage) removeConnection() *connection {
+	var removed evictionCandidate
+	if len(h.idle) > 0 {
+		removed, h.idle = h.idle[0], h.idle[1:]
+	} else {
+		selectedIndex, laterBytes := 0, int64(0)
+		for index := 0; index < len(h.busy) && 2*laterBytes <= h.sizeBytes; index++ {
+			if h.busy[index].sizeBytes >= laterBytes {
+				selectedIndex = index
+			}
+			laterBytes += h.busy[index].sizeBytes
+		}
+		removed = h.busy[selectedIndex]
+		h.busy = slices.Delete(h.busy, selectedIndex, selectedIndex+1)
+	}
+	h.sizeBytes -= removed.sizeBytes
+	return removed.connection
 }

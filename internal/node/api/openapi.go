@@ -1,10 +1,12 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
 	"path"
 	"reflect"
 	"strings"
+	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -18,9 +20,10 @@ const (
 	mediaTypeBinary = "application/octet-stream"
 )
 
-// newHumaAPI omits Huma's documentation page, which loads scripts from a CDN.
+// newHumaAPI omits Huma's documentation page, which loads scripts from a CDN. It also serves the OpenAPI documents
+// itself, because Huma would encode one for each of the first concurrent requests.
 func newHumaAPI(mux *http.ServeMux, title string) huma.API {
-	return humago.New(mux, huma.Config{
+	api := humago.New(mux, huma.Config{
 		OpenAPI: &huma.OpenAPI{
 			OpenAPI: "3.1.0",
 			Info:    &huma.Info{Title: title, Version: "1"},
@@ -30,9 +33,21 @@ func newHumaAPI(mux *http.ServeMux, title string) huma.API {
 			},
 			Security: []map[string][]string{{"token": {}}, {}},
 		},
-		OpenAPIPath: "/openapi", Formats: huma.DefaultFormats, DefaultFormat: mediaTypeJSON,
+		Formats: huma.DefaultFormats, DefaultFormat: mediaTypeJSON,
 		RejectUnknownQueryParameters: true,
 	})
+	for name, encode := range map[string]func() ([]byte, error){
+		"openapi.json": func() ([]byte, error) { return json.Marshal(api.OpenAPI()) }, "openapi.yaml": api.OpenAPI().YAML,
+		"openapi-3.0.json": api.OpenAPI().Downgrade, "openapi-3.0.yaml": api.OpenAPI().DowngradeYAML,
+	} {
+		getDocument := sync.OnceValues(encode)
+		mux.HandleFunc("GET /"+name, func(w http.ResponseWriter, _ *http.Request) {
+			document, _ := getDocument() // The schemas are constant, and tests encode them.
+			w.Header().Set("Content-Type", "application/openapi+"+path.Ext(name)[1:])
+			_, _ = w.Write(document) // A write fails only if the client is gone.
+		})
+	}
+	return api
 }
 
 // nameSchema keeps apart the names, such as Validator, that two packages use.

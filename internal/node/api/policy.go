@@ -12,13 +12,14 @@ import (
 	"marlowe.example/marrow/internal/node/limiter"
 )
 
-// Concurrent requests of each policy. Each has its own limit, so that one kind cannot starve another.
+// Concurrent requests. Each route of a read has its own limit, so that it cannot starve another. All streams share one.
 const (
 	maxStatusRequests   = 256
 	maxSubmissions      = 32768
 	maxEvidenceRequests = 256
 	maxPointReads       = 256
-	maxPageReads        = 32
+	maxListReads        = 32
+	maxPageReads        = 16
 	// maxBlockDownloads is low because a block can have 64 MiB.
 	maxBlockDownloads = 2
 	maxStreams        = 512
@@ -31,10 +32,16 @@ const (
 	heightWaitTimeout = 500 * time.Millisecond
 )
 
-// policy says in which states a node serves a route, and how many requests at once.
+// policy says in which states a node serves a route, and within which limits.
 type policy struct {
-	// limiter is nil for probes, which no other request may displace.
-	limiter                             *limiter.Limiter
+	// limiter, unless nil, is shared by the policy's routes. Otherwise each has maxRequests permits of its own.
+	// Probes have neither, because no other request may displace them.
+	limiter     *limiter.Limiter
+	maxRequests int
+	// class selects the worker that a handler holds.
+	class readClass
+	// needsNoWorker is set only for the constant work of probes, and for submissions, which the ingress bounds.
+	needsNoWorker                       bool
 	isServedInRecovery, isRefusedInHalt bool
 	isStream                            bool
 	// isServedAfterSync is set if the route needs only the first recovery query. The rest of
@@ -45,9 +52,7 @@ type policy struct {
 	servesProofsInRecovery bool
 	// readsLatestState is set if an answer from a node that is behind would be outdated.
 	readsLatestState bool
-	// needsWorker is set if a response can take many milliseconds of CPU time.
-	needsWorker bool
-	// hasBulkBodies is needsWorker for the POST requests with at least minBulkReadBodyBytes.
+	// hasBulkBodies makes each POST request with at least minBulkReadBodyBytes a bulkRead.
 	hasBulkBodies bool
 	// checkPrefix, unless nil, can refuse a request by the first minBulkRequestBytes of its body.
 	checkPrefix func(e *exchange, prefix []byte) error
@@ -64,44 +69,73 @@ type policy struct {
 }
 
 type policies struct {
-	probe, scrape, status, submit, evidence, pointRead, pageRead, entryRead, download, stream *policy
-	latestPoint, latestPage, latestEntries, statement                                         *policy
-	proofRead, upload                                                                         *policy
-}
-
-// newLatestStatePolicy returns a policy that shares the limit of read.
-func newLatestStatePolicy(read *policy) *policy {
-	return &policy{limiter: read.limiter, isStream: read.isStream, needsWorker: read.needsWorker, readsLatestState: true}
+	probe, scrape, status, submit, evidence, pointRead, pageRead, download, stream *policy
+	latestPoint, latestList, latestPage, statement, proofRead, upload              *policy
 }
 
 func (s *Server) newPolicies() policies {
-	newReadPolicy := func(name string, limit int) *policy {
-		return &policy{limiter: limiter.New(name, limit, maxQueuedReads, maxReadQueueDelay)}
-	}
+	streams := limiter.New("streams", maxStreams, 0, 0)
 	p := policies{
-		scrape:    &policy{limiter: newReadPolicy("scrapes", maxConcurrentScrapes).limiter, isServedInRecovery: true},
-		probe:     &policy{isServedInRecovery: true},
-		status:    &policy{limiter: newReadPolicy("status requests", maxStatusRequests).limiter, isServedInRecovery: true},
-		evidence:  &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
-		submit:    &policy{limiter: limiter.New("submissions", maxSubmissions, 0, 0), isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity},
-		upload:    &policy{limiter: limiter.New("uploads", maxUploads, 0, 0)},
-		stream:    &policy{limiter: limiter.New("streams", maxStreams, 0, 0), isStream: true},
-		pointRead: newReadPolicy("reads", maxPointReads),
-		pageRead:  newReadPolicy("bulk reads", maxPageReads),
-		entryRead: &policy{limiter: newReadPolicy("entry pages", maxPageReads).limiter, needsWorker: true},
-		download:  newReadPolicy("block downloads", maxBlockDownloads),
+		probe:       &policy{needsNoWorker: true, isServedInRecovery: true},
+		scrape:      &policy{maxRequests: maxConcurrentScrapes, isServedInRecovery: true},
+		status:      &policy{maxRequests: maxStatusRequests, isServedInRecovery: true},
+		evidence:    &policy{limiter: limiter.New("evidence requests", maxEvidenceRequests, 0, 0), isServedInRecovery: true},
+		upload:      &policy{limiter: limiter.New("uploads", maxUploads, 0, 0)},
+		stream:      &policy{limiter: streams, isStream: true},
+		statement:   &policy{limiter: streams, isStream: true, readsLatestState: true},
+		pointRead:   &policy{maxRequests: maxPointReads},
+		proofRead:   &policy{maxRequests: maxPointReads, servesProofsInRecovery: true, hasBulkBodies: true},
+		latestPoint: &policy{maxRequests: maxPointReads, readsLatestState: true},
+		latestList:  &policy{maxRequests: maxListReads, readsLatestState: true, hasBulkBodies: true},
+		pageRead:    &policy{maxRequests: maxPageReads, class: bulkRead},
+		latestPage:  &policy{maxRequests: maxPageReads, class: bulkRead, readsLatestState: true},
+		download:    &policy{maxRequests: maxBlockDownloads, class: bulkRead},
+		submit: &policy{
+			limiter: limiter.New("submissions", maxSubmissions, 0, 0), needsNoWorker: true,
+			isServedAfterSync: true, isRefusedInHalt: true, checkPrefix: s.checkCapacity,
+		},
 	}
 	p.submit.maxBodyBytes = int64(s.config.Ingress.GetCapacityFactor()) * maxBodyBytesPerPolicy
 	p.submit.paceAnswer = newRefusalPacer(s.config.Genesis.SlotDuration()).paceAnswer
-	p.proofRead = &policy{limiter: p.pointRead.limiter, servesProofsInRecovery: true, hasBulkBodies: true}
-	p.latestPoint, p.latestPage = newLatestStatePolicy(p.pointRead), newLatestStatePolicy(p.pageRead)
-	p.latestEntries, p.statement = newLatestStatePolicy(p.entryRead), newLatestStatePolicy(p.stream)
-	p.latestPage.hasBulkBodies = true
 	return p
 }
 
-// serveWithPolicy calls serve if the node's state and the policy's limit allow it.
-func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Request, serve func()) {
+// routeBudget is what one route may use. Its permits bound its memory, and its workers its CPU time.
+type routeBudget struct {
+	policy *policy
+	// bulkPermits are for the bodies of policy.hasBulkBodies, which then cannot displace the route's small requests.
+	permits, bulkPermits *limiter.Limiter
+	workers              workerSet
+}
+
+func (s *Server) newRouteBudget(r route) *routeBudget {
+	budget := &routeBudget{policy: r.policy, permits: r.policy.limiter, workers: newWorkerSet(s.readWorkers.coreCount)}
+	if r.policy.maxRequests > 0 {
+		budget.permits = limiter.New("requests to "+r.path, r.policy.maxRequests, maxQueuedReads, maxReadQueueDelay)
+	}
+	if r.policy.hasBulkBodies {
+		budget.bulkPermits = limiter.New("large requests to "+r.path, maxListReads, maxQueuedReads, maxReadQueueDelay)
+	}
+	return budget
+}
+
+// enterBudget gives r a permit and a worker of its route. Every handler runs after it, and a POST request has its body by then.
+func (s *Server) enterBudget(r *http.Request, bodyBytes int) error {
+	budget := getExchange(r).budget
+	permits, class := budget.permits, budget.policy.class
+	if budget.policy.hasBulkBodies && bodyBytes >= minBulkReadBodyBytes {
+		permits, class = budget.bulkPermits, bulkRead
+	}
+	if err := s.replacePermit(r, permits); err != nil || budget.policy.needsNoWorker {
+		return err
+	}
+	return s.replaceWorker(r.Context(), class)
+}
+
+// serveWithBudget calls serve if the node's state and the route's budget allow it.
+func (s *Server) serveWithBudget(budget *routeBudget, w http.ResponseWriter, r *http.Request, serve func()) {
+	p, e := budget.policy, getExchange(r)
+	e.budget = budget
 	w.Header()[apitypes.GenesisHashHeader] = s.genesisHashValues
 	err := checkParameters(p, r)
 	if err == nil && !p.isServedInRecovery {
@@ -110,18 +144,17 @@ func (s *Server) serveWithPolicy(p *policy, w http.ResponseWriter, r *http.Reque
 	if err == nil {
 		err = s.checkState(p, r)
 	}
-	e, permits := getExchange(r), p.limiter
-	if r.Method == http.MethodPost && p != s.policies.submit {
-		// servePost takes the route's scarce permit once it has the body.
-		permits = s.policies.upload.limiter
-	}
 	if p == s.policies.download {
 		e.maxBytesWithoutPermit = min(maxUnsentResponseBytes, s.access.MaxMemoryBytes/4)
 	}
 	defer e.releasePermit()
 	defer e.flushStream()
-	if err == nil {
-		err = s.replacePermit(r, permits)
+	defer e.releaseWorker()
+	if err == nil && r.Method == http.MethodPost && p != s.policies.submit {
+		// servePost takes the route's scarce permit once it has the body.
+		err = s.replacePermit(r, s.policies.upload.limiter)
+	} else if err == nil {
+		err = s.enterBudget(r, 0)
 	}
 	if err != nil {
 		if p == s.policies.submit {
@@ -195,15 +228,20 @@ func (s *Server) checkState(p *policy, r *http.Request) error {
 	return s.waitForHeight(r.Context(), minHeight)
 }
 
-// waitForHeight waits briefly until the block at height is readable.
+// waitForHeight waits briefly until the block at height is readable. It holds no worker meanwhile.
 func (s *Server) waitForHeight(ctx context.Context, height uint64) error {
 	if height <= s.config.History.PeekCoverage().Height {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
+	e := getContextExchange(ctx)
+	hasWorker := e.endLease != nil
+	e.releaseWorker()
+	waitCtx, cancel := context.WithTimeout(ctx, heightWaitTimeout)
 	defer cancel()
-	if s.config.History.WaitForHeight(ctx, height) != nil {
+	if s.config.History.WaitForHeight(waitCtx, height) != nil {
 		return newBehindProblem(height)
+	} else if hasWorker {
+		return s.replaceWorker(ctx, e.class)
 	}
 	return nil
 }

@@ -20,11 +20,12 @@ func (s *Server) reserveProof(ctx context.Context, fromEra uint64) error {
 	if era := s.config.Ledger.Registry().Set.Era(); era-min(fromEra, era) <= maxShortProofEras {
 		return nil
 	}
-	err := s.longProofs.Acquire(ctx)
-	if err == nil {
-		context.AfterFunc(ctx, s.longProofs.Release)
+	getContextExchange(ctx).releaseWorker()
+	if err := s.longProofs.Acquire(ctx); err != nil {
+		return err
 	}
-	return err
+	context.AfterFunc(ctx, s.longProofs.Release)
+	return s.replaceWorker(ctx, bulkRead)
 }
 
 func (s *Server) proveBlock(ctx context.Context, fromEra uint64, finality *types.FinalityProof) (*types.FinalityProof, []types.ProofStep, error) {

@@ -50,16 +50,16 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.proofRead, "list-steps", "/v1/steps", "The steps from an era to the current validator set"}, blocks.listSteps)
 
 	registerGet(s, route{p.latestPoint, "get-balance", "/v1/accounts/{member}/{number}", "An account's balance"}, balances.getBalance)
-	registerJSONPost(s, route{p.latestPage, "get-balances", "/v1/balances", "Many balances at one height"}, apitypes.MaxAccountsPerRequest, balances.getBalances)
+	registerJSONPost(s, route{p.latestList, "get-balances", "/v1/balances", "Many balances at one height"}, apitypes.MaxAccountsPerRequest, balances.getBalances)
 	registerGet(s, route{p.latestPage, "list-member-balances", "/v1/members/{member}/balances", "The balances of a member's accounts"}, balances.listMemberBalances)
 	registerOperation(s, route{p.download, "get-balance-proof", "/v1/balance-proof", "The proof of an account's or a member's balances"}, s.describeResponses(mediaTypeBinary), balances.getBalanceProof)
-	registerGet(s, route{p.latestPoint, "list-members", "/v1/members", "All members"}, registry.listMembers)
+	registerGet(s, route{p.latestList, "list-members", "/v1/members", "All members"}, registry.listMembers)
 	registerGet(s, route{p.latestPoint, "get-member", "/v1/members/{member}", "One member"}, registry.getMember)
-	registerGet(s, route{p.latestPage, "get-registry", "/v1/registry", "The proof of the members' keys"}, registry.getRegistry)
-	registerGet(s, route{p.latestPage, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, registry.listValidators)
+	registerGet(s, route{p.latestList, "get-registry", "/v1/registry", "The proof of the members' keys"}, registry.getRegistry)
+	registerGet(s, route{p.latestList, "list-validators", "/v1/validators", "All validators, with deposits and participation"}, registry.listValidators)
 	registerGet(s, route{p.latestPage, "list-rewards", "/v1/validators/{validator}/rewards", "A validator's accrued and paid rewards"}, registry.listRewards)
 	registerGet(s, route{p.latestPoint, "list-observers", "/v1/observers", "All observers"}, registry.listObservers)
-	registerGet(s, route{p.latestPage, "list-proposals", "/v1/proposals", "The undecided proposals, and the latest decided ones"}, registry.listProposals)
+	registerGet(s, route{p.latestList, "list-proposals", "/v1/proposals", "The undecided proposals, and the latest decided ones"}, registry.listProposals)
 	registerGet(s, route{p.latestPoint, "get-protocol", "/v1/protocol", "The protocol version and the current parameters"}, registry.getProtocol)
 	registerGet(s, route{p.latestPoint, "get-proposal", "/v1/proposals/{proposal}", "One proposal"}, registry.getProposal)
 
@@ -68,14 +68,14 @@ func (s *Server) registerRoutes() {
 	registerGet(s, route{p.proofRead, "get-finality", "/v1/blocks/{height}/finality", "A block's finality proof"}, s.getFinality)
 	registerGet(s, route{p.proofRead, "get-chain-proof", "/v1/blocks/{height}/proof", "The steps from an era to a block"}, blocks.getChainProof)
 	registerOperation(s, route{p.download, "get-raw-block", "/v1/blocks/{height}/raw", "A whole block in its binary encoding"}, s.describeResponses(mediaTypeBinary), blocks.getRawBlock)
-	registerOperation(s, route{p.entryRead, "get-block-excerpt", "/v1/blocks/{height}/excerpt", "The parts of a block that prove some of its entries"}, s.describeResponses(mediaTypeBinary), blocks.getBlockExcerpt)
-	itemProof := route{p.entryRead, "get-item-proof", "/v1/blocks/{height}/item-proof", "The proof of items up to a block"}
+	registerOperation(s, route{p.pageRead, "get-block-excerpt", "/v1/blocks/{height}/excerpt", "The parts of a block that prove some of its entries"}, s.describeResponses(mediaTypeBinary), blocks.getBlockExcerpt)
+	itemProof := route{p.pageRead, "get-item-proof", "/v1/blocks/{height}/item-proof", "The proof of items up to a block"}
 	registerOperation(s, itemProof, s.describeResponses(mediaTypeBinary), blocks.getItemProof)
-	registerGet(s, route{p.entryRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, entries.listBlockEntries)
+	registerGet(s, route{p.pageRead, "list-block-entries", "/v1/blocks/{height}/entries", "A block's entries"}, entries.listBlockEntries)
 	registerGet(s, route{p.pageRead, "list-rejections", "/v1/blocks/{height}/rejections", "A block's rejected transfers and operations"}, blocks.listRejections)
-	registerGet(s, route{p.latestEntries, "list-entries", "/v1/entries", "Entries in ledger order"}, entries.listEntries)
-	registerGet(s, route{p.latestEntries, "list-events", "/v1/events", "Entries and notices in ledger order"}, entries.listEvents)
-	registerGet(s, route{p.latestEntries, "list-open-payments", "/v1/open-payments", "The holds or queued payments of an account or a member"}, entries.listOpenPayments)
+	registerGet(s, route{p.latestPage, "list-entries", "/v1/entries", "Entries in ledger order"}, entries.listEntries)
+	registerGet(s, route{p.latestPage, "list-events", "/v1/events", "Entries and notices in ledger order"}, entries.listEvents)
+	registerGet(s, route{p.latestPage, "list-open-payments", "/v1/open-payments", "The holds or queued payments of an account or a member"}, entries.listOpenPayments)
 
 	registerJSONPost(s, route{p.evidence, "submit-evidence", "/v1/evidence", "Show votes and evidence to the node"}, maxEvidenceCommas, evidence.submitEvidence)
 	registerGet(s, route{p.pointRead, "export-evidence", "/v1/evidence/{validator}", "The evidence record that a penalty cites"}, evidence.exportEvidence)
@@ -95,25 +95,22 @@ func (s *Server) registerRoutes() {
 	registerStream(s, route{p.statement, "stream-statement", "/v1/accounts/{member}/{number}/statement", "An account's statement as server-sent events"}, balances.streamAccountStatement, statementTypes...)
 	registerStream(s, route{p.statement, "stream-member-statement", "/v1/members/{member}/statement", "The statement of all accounts of a member"}, balances.streamMemberStatement, statementTypes...)
 
+	scrapes := s.newRouteBudget(route{policy: p.scrape, path: "/metrics"})
 	s.mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
-		s.serveWithPolicy(p.scrape, w, r, func() { s.metrics.handler.ServeHTTP(w, r) })
+		s.serveWithBudget(scrapes, w, r, func() { s.metrics.handler.ServeHTTP(w, r) })
 	})
 	describeQuotedIntegers(schemas)
 }
 
 // registerOperation adds a GET operation whose parameters Huma parses.
 func registerOperation[Input, Output any](s *Server, r route, responses map[string]*huma.Response, handle func(context.Context, *Input) (*Output, error)) {
-	requestCount := s.metrics.requests.WithLabelValues(r.id)
+	requestCount, budget := s.metrics.requests.WithLabelValues(r.id), s.newRouteBudget(r)
 	applyPolicy := func(ctx huma.Context, next func(huma.Context)) {
 		request, writer := humago.Unwrap(ctx)
 		requestCount.Inc()
-		s.serveWithPolicy(r.policy, writer, request, func() {
+		s.serveWithBudget(budget, writer, request, func() {
 			extendWriteDeadline(writer)
-			if !r.policy.needsWorker {
-				next(ctx)
-				return
-			}
-			s.serveWithWorker(writer, request, func(w http.ResponseWriter) { next(humago.NewContext(ctx.Operation(), request, w)) })
+			next(ctx)
 		})
 	}
 	operation := huma.Operation{OperationID: r.id, Method: http.MethodGet, Path: r.path, Summary: r.summary, Responses: responses, Middlewares: huma.Middlewares{applyPolicy}}
@@ -174,10 +171,10 @@ func registerPost[Request, Response any](s *Server, r route, handle postHandler)
 		RequestBody: &huma.RequestBody{Required: true, Content: s.describeContent(mediaTypeJSON, reflect.TypeFor[Request]())},
 		Responses:   s.describeResponses(mediaTypeJSON, reflect.TypeFor[Response]()),
 	})
-	requestCount := s.metrics.requests.WithLabelValues(r.id)
+	requestCount, budget := s.metrics.requests.WithLabelValues(r.id), s.newRouteBudget(r)
 	s.mux.HandleFunc("POST "+r.path, func(writer http.ResponseWriter, request *http.Request) {
 		requestCount.Inc()
-		s.serveWithPolicy(r.policy, writer, request, func() { s.servePost(r.policy, writer, request, handle) })
+		s.serveWithBudget(budget, writer, request, func() { s.servePost(r.policy, writer, request, handle) })
 	})
 }
 

@@ -11,7 +11,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/node/api"
 	"marlowe.example/marrow/internal/node/api/apitest"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
 )
@@ -87,12 +86,10 @@ func TestLargeHeadersWithoutTheTokenDisplaceNoMember(t *testing.T) {
 }
 
 func TestSlowDownloadsBeyondTheMemoryLimitDoNotBlockBalanceProofs(t *testing.T) {
-	knownissue.ExpectFailure(t, "A token holder can delay other clients of its node.", "response is 429", func(t *testing.T) {
-		network, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 16 << 10 }})
-		finalizeTransfers(network, apitest.NewTransfers("a", 200)...)
-		for range 2 {
-			startUnreadRequest(t, node, httptest.NewRequest(http.MethodGet, node.URL+"/v1/blocks/1/raw", nil))
-		}
-		assertCode(t, serveRequest(node, http.MethodGet, "/v1/balance-proof?account=member-0/0", ""), "")
-	})
+	network, node := startNode(t, apitest.Options{EditConfig: func(config *api.Config) { config.MaxMemoryBytes = 16 << 10 }})
+	finalizeTransfers(network, apitest.NewTransfers("a", 200)...)
+	for range 2 {
+		startUnreadRequest(t, node, httptest.NewRequest(http.MethodGet, node.URL+"/v1/blocks/1/raw", nil))
+	}
+	assertCode(t, serveRequest(node, http.MethodGet, "/v1/balance-proof?account=member-0/0", ""), "")
 }

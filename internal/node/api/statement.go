@@ -148,7 +148,7 @@ func (s *balanceServer) streamStatement(stream *eventStream, selector types.Acco
 		err = cmp.Or(s.checkSelector(selector), s.checkUnsuspected(bounds.lastHeight+1))
 	}
 	if err == nil {
-		err = stream.acquireWorker()
+		err = s.replaceWorker(stream.ctx, bulkRead)
 	}
 	if err != nil {
 		return err

@@ -44,13 +44,11 @@ func encodeServerSentEvent(buffer *bytes.Buffer, name, id string, data any) erro
 // eventStream writes events. Producers pull from storage at the reader's pace, so
 // nothing queues for a slow reader. None holds a worker while it writes or waits.
 type eventStream struct {
-	ctx    context.Context
-	server *Server
-	writer http.ResponseWriter
-	format streamFormat
-	buffer bytes.Buffer
-	// releaseWorker is nil unless the producer has called acquireWorker.
-	releaseWorker func()
+	ctx           context.Context
+	server        *Server
+	writer        http.ResponseWriter
+	format        streamFormat
+	buffer        bytes.Buffer
 	hasStarted    bool
 	isClientGone  bool
 	isHeadRequest bool
@@ -63,9 +61,6 @@ type eventStream struct {
 func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce func(*eventStream) error) {
 	stream := &eventStream{ctx: r.Context(), server: s, writer: w, format: serverSentEventFormat, isHeadRequest: r.Method == http.MethodHead}
 	err := produce(stream)
-	if stream.releaseWorker != nil {
-		stream.releaseWorker()
-	}
 	switch {
 	case err != nil && !stream.hasStarted:
 		s.writeProblem(w, err)
@@ -80,12 +75,6 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request, produce fun
 	if err == nil {
 		_ = stream.flush() // A write fails only if the client is gone.
 	}
-}
-
-// acquireWorker makes the producer run only while it holds a worker.
-func (e *eventStream) acquireWorker() (err error) {
-	e.releaseWorker, err = e.server.acquireWorker(e.ctx, bulkRead)
-	return cmp.Or(e.ctx.Err(), err)
 }
 
 func (e *eventStream) start() {
@@ -129,14 +118,10 @@ func (e *eventStream) sendEvent(name, id string, data any) error {
 	if err := e.bufferEvent(name, id, data); err != nil || e.buffer.Len() < streamBufferBytes {
 		return err
 	}
-	if e.releaseWorker == nil {
-		return e.flush()
-	}
-	e.releaseWorker()
 	if err := e.flush(); err != nil {
 		return err
 	}
-	return e.acquireWorker()
+	return e.server.replaceWorker(e.ctx, bulkRead)
 }
 
 // waitUntil sends heartbeats until wait returns nil.

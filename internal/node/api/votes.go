@@ -66,11 +66,9 @@ func (s *feedServer) streamVotes(stream *eventStream, input *voteStreamInput) er
 
 // bufferVotes adds the first votes at offset to the stream's buffer, and returns the offset after them.
 func (s *feedServer) bufferVotes(stream *eventStream, class readClass, node types.NodeID, offset uint64) (next uint64, voteCount int, _ error) {
-	release, err := s.acquireWorker(stream.ctx, class)
-	if err != nil {
+	if err := s.replaceWorker(stream.ctx, class); err != nil {
 		return 0, 0, err
 	}
-	defer release()
 	votes, next, err := s.config.Votes.ReadVotes(offset, maxVotesPerRead)
 	if err != nil {
 		return 0, 0, err
