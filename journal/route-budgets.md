@@ -25,7 +25,7 @@ The last two rows did not change, and show the noise: the machine's load was thr
 **Fix.** `enterBudget` gives each request a permit and a worker of its route. Only probes and submissions are exempt. A request returns its worker when it writes or waits for a height.
 Short reads have workers of their own, which do not wait for consensus. Only as many requests of a route queue for the workers as there are workers, so the routes take turns.
 
-- The scan for old balances returns its worker every 32,768 entries. It also ends when its client has left, which it did not.
+- The scan for old balances returns its worker every 32,768 entries, and ends when its client has left. So does a stream of incoming holds, which scanned all history in one step if it found none.
 - One balance proof of 64 members had 74 MiB, and would have 2.4 GB with 100 million accounts. Several members may now have 1,048,576 accounts, and the client divides its request.
 - Bodies are read before a worker is taken. With an immediate refusal, 500 uploaders still raised the other's read to 1,188 ms. That refusal now takes 2 s, like one after a queue.
 - Huma encoded an OpenAPI document once for each of the first concurrent requests, in a data race. It is now encoded once.

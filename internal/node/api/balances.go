@@ -18,8 +18,6 @@ import (
 const (
 	maxUndoneBlocks  = 1024
 	maxUndoneEntries = 8 << 20
-	// undoneEntriesPerStep take a few milliseconds.
-	undoneEntriesPerStep = 1 << 15
 )
 
 // AccountPath is exported because Huma skips unexported embedded structs.
@@ -279,7 +277,7 @@ func (s *balanceServer) rewindBalances(ctx context.Context, accounts []types.Acc
 		if entryCount++; entryCount > maxUndoneEntries {
 			return at, tooOld
 		}
-		if entryCount%undoneEntriesPerStep == 0 {
+		if entryCount%entriesPerStep == 0 {
 			if err := s.replaceWorker(ctx, bulkRead); err != nil {
 				return at, err
 			}

@@ -183,15 +183,19 @@ func (s *feedServer) encodeFeedChunk(ctx context.Context, class readClass, feed 
 
 func (s *feedServer) encodeEntries(entries feedRange) (feedChunk, error) {
 	var buffer bytes.Buffer
+	scannedCount := 0
 	for entry, err := range s.addBlockTimes(s.config.History.ScanForward(entries.selection, entries.from, entries.lastHeight)) {
 		if err != nil {
 			return feedChunk{}, err
 		}
+		if scannedCount++; buffer.Len() >= feedChunkBytes || scannedCount > entriesPerStep {
+			if buffer.Len() == 0 {
+				buffer.WriteString(heartbeat)
+			}
+			return feedChunk{buffer.Bytes(), history.Position{Height: entry.Height, Index: entry.Index}}, nil
+		}
 		if entries.hasOnlyIncomingHolds && (entry.Outcome != types.OutcomeReserved || !entries.selection.Accounts.Matches(entry.To)) {
 			continue
-		}
-		if buffer.Len() >= feedChunkBytes {
-			return feedChunk{buffer.Bytes(), history.Position{Height: entry.Height, Index: entry.Index}}, nil
 		}
 		described, name := s.describeEntry(entry), apitypes.EventEntry
 		if entry.Kind == types.EntryNotice {

@@ -79,6 +79,12 @@ func TestLongReadsYieldToConsensus(t *testing.T) {
 		assertCode(t, serveRequest(node, method, test.path, test.body), "")
 		apitest.AssertEqual(t, "yields of "+test.path+test.body, yieldCount.Load(), test.expectedYields)
 	}
+	// With this many later blocks, the stream reads all transfers as one range. None of them is a hold.
+	for range 4 {
+		network.FinalizeBlock()
+	}
+	text := readStreamThrough(t, node.URL+"/v1/stream/incoming-holds?account=member-0/*&cursor=0", "event: progress")
+	apitest.AssertEqual(t, "the scan has paused before its end", strings.HasPrefix(text, ": heartbeat"), true)
 }
 
 func TestBalanceProofOfSeveralLargeMembersIsDivided(t *testing.T) {

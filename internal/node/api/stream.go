@@ -15,6 +15,7 @@ import (
 
 const (
 	streamBufferBytes = 32 << 10
+	heartbeat         = ": heartbeat\n\n"
 	heartbeatInterval = 2 * time.Second
 )
 
@@ -136,6 +137,6 @@ func (e *eventStream) waitUntil(wait func(context.Context) error) error {
 		if !errors.Is(err, context.DeadlineExceeded) || e.ctx.Err() != nil {
 			return err
 		}
-		e.buffer.WriteString(": heartbeat\n\n")
+		e.buffer.WriteString(heartbeat)
 	}
 }

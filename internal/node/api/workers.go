@@ -19,6 +19,8 @@ const (
 	maxWorkerLease = 100 * time.Millisecond
 	// pointReadLease is that for a pointRead. It is renewed only briefly, because clients fail over if the status is late.
 	pointReadLease = 2 * time.Millisecond
+	// A scan returns its worker after entriesPerStep, which take about 20 ms.
+	entriesPerStep = 1 << 15
 	// minBulkReadBodyBytes fit 25 UUIDs, or 100 short IDs.
 	minBulkReadBodyBytes = 1 << 10
 	// Below minBusyRatePerCore transfers per second, payments need under a third of the cores, even with one request each.
