@@ -103,6 +103,21 @@ func (e *eventCounter) checkCount(ctx context.Context, height, listedCount uint6
 	return isKnown, err
 }
 
+// countPage counts the events of list, and gives its cursors their counts.
+func (e *eventCounter) countPage(ctx context.Context, list *EntryList, needsProof bool) (err error) {
+	for index := range list.Entries {
+		e.countEvent(&list.Entries[index])
+	}
+	if list.NextCursor != "" && len(list.Entries) > 0 {
+		list.NextCursor = list.Entries[len(list.Entries)-1].GetResumeCursor()
+		return nil
+	}
+	// An empty page is the last, so that no cursor of the node's choice can end the count.
+	list.NextCursor = ""
+	list.ResumeCursor, err = e.endList(ctx, list.Height, needsProof)
+	return err
+}
+
 // endList takes a list that claims to have all events through the latest block, at height. It returns the counted cursor of that block, or "".
 func (e *eventCounter) endList(ctx context.Context, height uint64, needsProof bool) (cursor string, err error) {
 	if height < e.height {

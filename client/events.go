@@ -13,6 +13,9 @@ import (
 	"marlowe.example/marrow/types"
 )
 
+// maxExcerptsPerPage bounds the time of a page of events, because the details in each block cost a request.
+const maxExcerptsPerPage = 256
+
 // Event is an entry or a notice. A notice has the kind types.EntryNotice, and moves no money:
 //
 //	reserved, queued                the payment ID has opened
@@ -95,23 +98,35 @@ func (c *Client) listEventsOnce(ctx context.Context, query EventQuery) (*EntryLi
 	if query.ProvesCompleteness && counter == nil {
 		return nil, errors.New("ProvesCompleteness needs a client that verifies entries, and a query with a Member and no From")
 	}
-	list, err := c.readEntryList(ctx, "/v1/events?"+query.encode(), newEntryScope(query))
-	if err != nil || counter == nil {
+	list, err := callChecked[EntryList](ctx, c.nodePool, "/v1/events?"+query.encode(), nil, nil)
+	if err != nil || !c.verifiesEntries() {
 		return list, err
 	}
-	for index := range list.Entries {
-		counter.countEvent(&list.Entries[index])
+	scope := newEntryScope(query)
+	if truncatePage(list, scope); counter != nil {
+		// Only a recent block has a proof of the count, so that must not wait for the proofs of the events.
+		err = counter.countPage(ctx, list, query.ProvesCompleteness)
 	}
-	if list.NextCursor != "" && len(list.Entries) > 0 {
-		list.NextCursor = list.Entries[len(list.Entries)-1].GetResumeCursor()
-		return list, nil
-	}
-	// An empty page is the last, so that no cursor of the node's choice can end the count.
-	list.NextCursor = ""
-	if list.ResumeCursor, err = counter.endList(ctx, list.Height, query.ProvesCompleteness); err != nil {
+	if err = cmp.Or(c.verifyEntries(ctx, list.Entries, scope), err); err != nil {
 		return nil, err
 	}
 	return list, nil
+}
+
+// truncatePage ends list before the event with which its proofs would need over maxExcerptsPerPage blocks.
+func truncatePage(list *EntryList, scope *entryScope) {
+	heights := map[uint64]bool{}
+	for index := range list.Entries {
+		if event := &list.Entries[index]; needsExcerpt(event, scope) {
+			heights[event.Height] = true
+		} else if event.FirstHeight != 0 && (event.Details != "" || scope.provesAbsentDetails) {
+			heights[event.FirstHeight] = true
+		}
+		if len(heights) > maxExcerptsPerPage {
+			list.Entries, list.NextCursor = list.Entries[:index], list.Entries[index-1].Cursor
+			return
+		}
+	}
 }
 
 // ListEventsBackward is ListEvents with the newest event first, and without counts. query.Cursor selects the events before it.
@@ -121,12 +136,14 @@ func (c *Client) ListEventsBackward(ctx context.Context, query EventQuery) (*Ent
 	if err != nil || !c.verifiesEntries() {
 		return list, err
 	}
-	events, end := slices.Clone(list.Entries), parseCursor(query.Cursor)
+	end := parseCursor(query.Cursor)
+	scope := newEntryScope(EventQuery{Account: query.Account, Member: query.Member, ProvesAbsentDetails: query.ProvesAbsentDetails, includesNotices: true})
+	truncatePage(list, scope)
+	events := slices.Clone(list.Entries)
 	if slices.Reverse(events); len(events) > 0 && end.height > 0 && !end.isAfter(parseCursor(list.Entries[0].Cursor)) {
 		return nil, fmt.Errorf("%w: event %.48q does not precede the cursor %.48q", ErrInvalidResponse, list.Entries[0].Cursor, query.Cursor)
 	}
-	query.Cursor, query.includesNotices = "", true
-	if err := c.verifyEntries(ctx, events, newEntryScope(query)); err != nil {
+	if err := c.verifyEntries(ctx, events, scope); err != nil {
 		return nil, err
 	}
 	return list, nil
