@@ -1,6 +1,7 @@
 package voteindex
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -30,8 +31,8 @@ func TestDamageInsideTheVoteLogIsReported(t *testing.T) {
 
 func TestOnlyAnInterruptedWriteIsNotReportedAfterARestart(t *testing.T) {
 	tearLastRecord := func(content []byte) []byte { return content[:len(content)-1] }
-	appendZeros := func(count int) func([]byte) []byte {
-		return func(content []byte) []byte { return append(content, make([]byte, count)...) }
+	appendBytes := func(value byte) func([]byte) []byte {
+		return func(content []byte) []byte { return append(content, bytes.Repeat([]byte{value}, 100_000)...) }
 	}
 	for name, test := range map[string]struct {
 		// With the checkpoint interval of 3, a checkpoint covers the first three records.
@@ -40,8 +41,8 @@ func TestOnlyAnInterruptedWriteIsNotReportedAfterARestart(t *testing.T) {
 		expectsError bool
 	}{
 		"full disk":            {4, tearLastRecord, false},
-		"power loss":           {4, appendZeros(4096), false},
-		"long damage":          {4, appendZeros(maxTornBytes + 1), true},
+		"power loss":           {4, appendBytes(0), false},
+		"long damage":          {4, appendBytes(1), true},
 		"truncated checkpoint": {3, tearLastRecord, true},
 		"damaged checkpoint":   {3, func(content []byte) []byte { content[len(content)-1]++; return content }, true},
 	} {

@@ -10,10 +10,6 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// maxTornBytes bounds what a full disk or a power loss leaves after the last intact record: a part of a
-// record, and the rest of its page.
-const maxTornBytes = 8 << 10
-
 var errLimitReached = errors.New("vote limit is reached")
 
 // voteRecord is one record of the vote log.
@@ -95,20 +91,6 @@ func (l *Log) appendRecord(record *voteRecord) (recordlog.Location, error) {
 	}
 	l.buffer = codec.Append(l.buffer[:0], record)
 	return l.file.Append(l.buffer)
-}
-
-// discardTornTail makes the next record overwrite an interrupted write after syncedOffset. Between
-// intact records, CheckFiles could not tell that from lost votes. It must precede the first append.
-func (l *Log) discardTornTail(syncedOffset uint64) error {
-	endOffset := max(syncedOffset, recordlog.FirstOffset)
-	err := l.file.Scan(endOffset, func(location recordlog.Location, _ []byte) error {
-		endOffset = location.End()
-		return nil
-	})
-	if err == nil && l.file.Size()-endOffset <= maxTornBytes {
-		l.file.SetAppendOffset(endOffset)
-	}
-	return err
 }
 
 // replaceFile takes a file that lacks only old records. The cursors after those stay valid, and a read from an

@@ -102,7 +102,8 @@ func (s *Slasher) openFiles() (err error) {
 	} else if err != nil {
 		return err
 	}
-	return s.votes.discardTornTail(s.loadedLogOffset)
+	// Between intact records, CheckFiles could not tell an interrupted write from lost votes.
+	return s.votes.file.DiscardTornTail(s.loadedLogOffset)
 }
 
 func (s *Slasher) getPath(name string) string { return s.fs.PathJoin(s.directory, name+fileExtension) }
