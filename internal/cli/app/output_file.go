@@ -8,9 +8,16 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
 const maxMarkerOffsetBytes = 64 << 10
+
+// directorySyncFS is a variable so that a test can observe the fsync.
+var directorySyncFS vfs.FS = vfs.Default
 
 // OutputFile is a file that a command writes at its end.
 type OutputFile struct {
@@ -101,7 +108,7 @@ func createTemporary(path string) (*os.File, error) {
 	return os.OpenFile(directory+".marrow-"+GenerateID()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 }
 
-// Write replaces a regular file atomically if its directory allows that. It overwrites any other
+// Write replaces a regular file atomically and durably if its directory allows that. It overwrites any other
 // file, such as a link's target, a device, a mount point, or a file in a read-only directory.
 func (f OutputFile) Write(encode func(io.Writer) error) error {
 	if stream := f.findStream(); stream != nil {
@@ -125,6 +132,9 @@ func (f OutputFile) replaceAtomically(encode func(io.Writer) error) (isReplaced 
 		err = errors.Join(WriteBuffered(file, encode), file.Sync(), file.Close())
 		if isReplaced = err == nil && os.Rename(file.Name(), f.Path) == nil; !isReplaced {
 			err = errors.Join(err, os.Remove(file.Name()))
+		} else {
+			// Windows, some network file systems and a directory without read permission refuse this. The file is complete.
+			_ = recordlog.SyncDirectory(directorySyncFS, filepath.Dir(f.Path))
 		}
 	}
 	return isReplaced, err

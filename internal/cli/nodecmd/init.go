@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -153,7 +154,11 @@ func (s *homeSpec) createHome(genesisPath string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.SecureAPI(authority, home.NewToken(), s.apiHosts...), os.WriteFile(s.ResolvePath(home.AuthorityFile), authority.EncodeCertificate(), 0o644))
+	authorityFile := app.OutputFile{Path: s.ResolvePath(home.AuthorityFile)}
+	return errors.Join(s.SecureAPI(authority, home.NewToken(), s.apiHosts...), authorityFile.Write(func(output io.Writer) error {
+		_, err := output.Write(authority.EncodeCertificate())
+		return err
+	}))
 }
 
 func printHome(a *app.App, spec *homeSpec) error {
