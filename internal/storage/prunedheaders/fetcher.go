@@ -86,9 +86,12 @@ func (f *Fetcher) readHeader(height uint64) (*blockstore.ProvenHeader, error) {
 	if proven, isCached := f.cache.Get(height); isCached {
 		return proven, nil
 	}
-	proven, err := f.fetchHeader(height, f.store.FirstHeaderHeight())
+	firstHeight := f.store.FirstHeaderHeight()
+	proven, err := f.fetchHeader(height, firstHeight)
 	if err == nil {
 		f.cache.Add(height, proven)
+	} else if f.store.FirstHeaderHeight() > firstHeight {
+		return f.readHeader(height) // The header that verifies the reply may have been pruned meanwhile.
 	}
 	return proven, err
 }
