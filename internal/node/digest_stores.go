@@ -47,11 +47,10 @@ func openPersistentStore(h *home.Home) (*digeststore.Store, error) {
 	return nil, nil
 }
 
-// openDigestStores sets n.persistentStore, which the caller must close. digest is the result of openDigest.
-func (n *node) openDigestStores(digest signer.Digest) (stores signer.Stores, err error) {
-	if digest.FS != nil {
-		stores.Volatile = digeststore.NewVolatile(digest.Path, func() error { return prepareTmpfs(n.home) })
-	}
+// openDigestStores sets n.persistentStore, which the caller must close. It follows openDigest.
+func (n *node) openDigestStores() (stores signer.Stores, err error) {
+	stores.Volatile = digeststore.NewVolatile(DigestPath(n.home), func() error { return prepareTmpfs(n.home) })
+	stores.IsVolatileMissing = func() bool { return n.getTmpfsError() != nil }
 	if n.persistentStore, err = openPersistentStore(n.home); n.persistentStore == nil || err != nil {
 		return stores, err
 	}

@@ -26,8 +26,8 @@ func (n *node) describeFencing(registry *ledger.Registry, state *consensus.Repor
 		PersistentStakeRatio: computeStakeRatio(set, report.PersistentStake),
 		Wait:                 describeFencingWait(set, report),
 	}
-	if n.tmpfsErr != nil && n.persistentStore == nil && report.Standing != fencing.StandingNone {
-		described.DigestStoreError = n.tmpfsErr.Error()
+	if err := n.getTmpfsError(); err != nil && n.persistentStore == nil && report.Standing != fencing.StandingNone {
+		described.DigestStoreError = err.Error()
 	}
 	if state.CanConfirmDisk {
 		described.ConfirmationCode = n.getConfirmationCode()

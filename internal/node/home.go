@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
 
 	"marlowe.example/marrow/internal/node/home"
@@ -96,11 +98,31 @@ func checkPrivateTmpfs(directory string) error {
 	return nil
 }
 
-// openDigest returns no digest if tmpfs is unusable, and then sets n.tmpfsErr.
+// getTmpfsError returns nil once tmpfs has been usable in this process, and otherwise why it is not.
+func (n *node) getTmpfsError() error { return *n.tmpfsErr.Load() }
+
+// openDigest returns the digest on a file system that has no files, and takes none, while getTmpfsError fails.
 func (n *node) openDigest() signer.Digest {
-	if n.tmpfsErr = prepareTmpfs(n.home); n.tmpfsErr != nil {
-		n.options.Logger.Warn("the node cannot keep its digest on tmpfs until its next start", "error", n.tmpfsErr)
-		return signer.Digest{}
+	if n.tmpfsErr.Store(new(prepareTmpfs(n.home))); n.getTmpfsError() == nil {
+		return signer.Digest{FS: vfs.Default, Path: DigestPath(n.home)}
 	}
-	return signer.Digest{FS: vfs.Default, Path: DigestPath(n.home)}
+	n.options.Logger.Warn("the node cannot keep its digest on tmpfs", "error", n.getTmpfsError())
+	return signer.Digest{Path: DigestPath(n.home), FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		if err := n.getTmpfsError(); err != nil {
+			return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+		}
+		return nil
+	}))}
+}
+
+// waitForTmpfs tries once per slot to end the error of getTmpfsError.
+func (n *node) waitForTmpfs() {
+	for n.getTmpfsError() != nil {
+		select {
+		case <-time.After(n.replica.Context.Slot):
+			n.tmpfsErr.Store(new(prepareTmpfs(n.home)))
+		case <-n.loop.ctx.Done():
+			return
+		}
+	}
 }

@@ -65,8 +65,8 @@ type node struct {
 	suspicion forkSuspicion
 	// persistentStore is nil if the home selects tmpfs.
 	persistentStore *digeststore.Store
-	// tmpfsErr, unless nil, says why the process has no volatile digest store.
-	tmpfsErr error
+	// tmpfsErr points to the result of getTmpfsError.
+	tmpfsErr atomic.Pointer[error]
 
 	// The remaining fields belong to the loop.
 	exchange          *blockExchange
@@ -134,7 +134,7 @@ func (n *node) openReplica(instanceID uint64) (err error) {
 	// The restore of a large state would otherwise let the heap grow to twice that state.
 	followCollections()
 	digest := n.openDigest()
-	digestStores, err := n.openDigestStores(digest)
+	digestStores, err := n.openDigestStores()
 	if err != nil {
 		return err
 	}
@@ -237,6 +237,7 @@ func (n *node) serve(index *history.Index) error {
 	var services sync.WaitGroup
 	services.Go(n.monitorDiskUsage)
 	services.Go(n.monitorLink)
+	services.Go(n.waitForTmpfs)
 	services.Go(func() { submissions.Run(n.loop.ctx) })
 	services.Go(func() { n.loop.Fail(server.Serve(n.loop.ctx, listener)) })
 	n.loop.run()

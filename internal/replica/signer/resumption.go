@@ -17,6 +17,9 @@ func (s *Signer) findStore(at location) DigestStore {
 	case locationPersistent:
 		return s.config.Stores.Persistent
 	case locationVolatile:
+		if isMissing := s.config.Stores.IsVolatileMissing; isMissing != nil && isMissing() {
+			return nil
+		}
 		return s.config.Stores.Volatile
 	default:
 		return nil

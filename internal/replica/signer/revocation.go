@@ -115,7 +115,7 @@ func (s *Signer) revokeEarlierIncarnations(erasedIDs []string) error {
 		return err
 	}
 	names, reachable := slices.Clone(s.stores.used), map[string]DigestStore{}
-	for _, store := range []DigestStore{s.config.Stores.Volatile, s.config.Stores.Persistent} {
+	for _, store := range []DigestStore{s.findStore(locationVolatile), s.findStore(locationPersistent)} {
 		if store == nil {
 			continue
 		}

@@ -51,4 +51,6 @@ type Stores struct {
 	Persistent DigestStore
 	// Volatile is private to the host, and is cleared by a reboot.
 	Volatile DigestStore
+	// IsVolatileMissing, unless nil, makes Volatile count as nil. Once it has returned false, it always does.
+	IsVolatileMissing func() bool
 }
