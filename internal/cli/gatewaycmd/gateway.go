@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/signal"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/client/details"
@@ -28,6 +31,8 @@ import (
 	"marlowe.example/marrow/internal/payment/table"
 	"marlowe.example/marrow/types"
 )
+
+const keyRetryInterval, keyWarningInterval = time.Second, 30 * time.Second
 
 type gatewayFlags struct {
 	listenAddress, keyReference, tokenPath, metricsTokenPath string
@@ -95,7 +100,9 @@ func (f *gatewayFlags) runGateway(ctx context.Context, a *app.App) error {
 	if err := cmp.Or(f.loadAccess(&config), f.loadPaymentSettings(&config)); err != nil {
 		return err
 	}
-	if err := f.loadKeys(&config); err != nil {
+	if err := f.loadKeys(ctx, &config); ctx.Err() != nil {
+		return nil //nolint:nilerr // A signal has ended the wait for a token.
+	} else if err != nil {
 		return err
 	}
 	g, err := gateway.New(ctx, config)
@@ -160,15 +167,38 @@ func (f *gatewayFlags) loadPaymentSettings(config *gateway.Config) (err error) {
 	return err
 }
 
-func (f *gatewayFlags) loadKeys(config *gateway.Config) (err error) {
-	if config.Key, err = submit.ReadSigningKey(resolveKeyReference(f.keyReference)); err != nil {
+// waitForKey repeats readKey while a token is unavailable, until ctx ends. It never repeats a PIN that the token has rejected.
+func waitForKey[T any](ctx context.Context, logger *slog.Logger, readKey func() (T, error)) (T, error) {
+	warning := rate.Sometimes{Interval: keyWarningInterval}
+	for {
+		key, err := readKey()
+		if _, isUnavailable := errors.AsType[pkcs11.UnavailableError](err); !isUnavailable || errors.Is(err, pkcs11.ErrPIN) {
+			return key, err
+		}
+		warning.Do(func() { logger.Warn("the gateway waits for a key in a token", "error", err) })
+		select {
+		case <-time.After(keyRetryInterval):
+		case <-ctx.Done():
+			return key, err
+		}
+	}
+}
+
+func (f *gatewayFlags) loadKeys(ctx context.Context, config *gateway.Config) (err error) {
+	config.Key, err = waitForKey(ctx, config.Logger, func() (types.Signer, error) {
+		return submit.ReadSigningKey(resolveKeyReference(f.keyReference))
+	})
+	if err != nil {
 		return err
 	}
-	for index, reference := range f.decryptionKeyReferences {
-		f.decryptionKeyReferences[index] = resolveKeyReference(reference)
-	}
-	if config.DecryptionKeys, err = keycmd.ReadDecryptionKeys(f.decryptionKeyReferences); err != nil {
-		return fmt.Errorf("--decryption-key: %w", err)
+	for _, reference := range f.decryptionKeyReferences {
+		keys, err := waitForKey(ctx, config.Logger, func() ([]*details.Key, error) {
+			return keycmd.ReadDecryptionKeys([]string{resolveKeyReference(reference)})
+		})
+		if err != nil {
+			return fmt.Errorf("--decryption-key: %w", err)
+		}
+		config.DecryptionKeys = append(config.DecryptionKeys, keys...)
 	}
 	if fileKey, isFile := config.Key.(*types.PrivateKey); isFile {
 		config.DecryptionKeys = append(config.DecryptionKeys, details.ConvertSigningKey(fileKey))
