@@ -27,6 +27,7 @@ const (
 	maxAttempts = 3
 	// maxCachedRanges bounds the cache of verified ranges to about 16 MiB.
 	maxCachedRanges = 1024
+	probeContent    = "marrow archive\n"
 )
 
 // ErrDamaged reports an object that is absent or fails verification.
@@ -142,5 +143,11 @@ func (a *Archive) checkPartialRead(ctx context.Context, name string, data []byte
 
 // Probe returns nil if the store serves a small object intact. It writes that object if it is absent.
 func (a *Archive) Probe(ctx context.Context) error {
-	return a.storeObject(ctx, "probe", []byte("marrow archive\n"))
+	return a.storeObject(ctx, "probe", []byte(probeContent))
+}
+
+// ProbeWrite returns nil if the store has taken a small object of the node with nodeKey, in this call or an earlier one with
+// the same period. Each object has a new name, because a store with a retention policy can refuse to replace one.
+func (a *Archive) ProbeWrite(ctx context.Context, nodeKey types.PublicKey, period uint64) error {
+	return a.storeObject(ctx, fmt.Sprintf("probes/%x/%d", nodeKey[:8], period), []byte(probeContent))
 }

@@ -194,6 +194,16 @@ func TestSlowStoreTimesOutAndRetriesOutlastIt(t *testing.T) {
 	})
 }
 
+func TestRetryFollowsTheEndOfALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		repairTime := time.Now().Add(40 * time.Minute)
+		slow := New(slowBucket{NewDirectoryBucket(vfs.NewMem(), "/"), repairTime}, types.Hash{})
+		if err := slow.WithRetries().storeObject(t.Context(), "name", []byte("data")); err != nil || time.Since(repairTime) > time.Minute {
+			t.Fatalf("the write has returned %v, %v after the repair", err, time.Since(repairTime))
+		}
+	})
+}
+
 func TestUnreadableObjectIsDamagedAndIsRewritten(t *testing.T) {
 	var isFailing atomic.Bool
 	store := openArchive(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {

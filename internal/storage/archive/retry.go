@@ -7,9 +7,8 @@ import (
 	"marlowe.example/marrow/internal/base/backoff"
 )
 
-// maxOutageRetries is the retry count of WithRetries. The delays double from one
-// second, and add up to about an hour.
-const maxOutageRetries = 12
+// WithRetries has maxOutageRetries. Their delays double from one second up to maxRetryDelay, and add up to about an hour.
+const maxOutageRetries, maxRetryDelay = 120, 32 * time.Second
 
 // WithRetries returns a view of a that waits through outages of the store, for work
 // that takes too long to start again.
@@ -28,7 +27,7 @@ func (a *Archive) sendRequest(ctx context.Context, sizeBytes int, request func(c
 			return err
 		}
 		select {
-		case <-time.After(backoff.Policy{Initial: time.Second, Max: backoff.Unlimited}.GetDelay(attempt)):
+		case <-time.After(backoff.Policy{Initial: time.Second, Max: maxRetryDelay}.GetDelay(attempt)):
 		case <-ctx.Done():
 			return err
 		}

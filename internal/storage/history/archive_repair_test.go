@@ -108,6 +108,26 @@ func TestStatusNamesAFailingArchiveBeforeAnyBlockIsDue(t *testing.T) {
 	n.requireStatus(true, 0, "<nil>")
 }
 
+func TestStatusNamesAnArchiveThatRefusesOnlyWrites(t *testing.T) {
+	t.Parallel()
+	bucket := newBucket()
+	newPrunedNode(t, bucket).advanceTo(1)
+	bucket.fault = func(isPut bool, data []byte) ([]byte, error) {
+		if isPut {
+			return nil, errors.New("quota exceeded")
+		}
+		return data, nil
+	}
+	n := newPrunedNode(t, bucket)
+	n.editOptions = func(options *Options) { options.NodeKey[0]++ }
+	n.reopenIndex()
+	n.advanceTo(1)
+	n.requireStatus(true, 0, "quota exceeded")
+	bucket.fault = nil
+	n.runUntilIdle()
+	n.requireStatus(true, 0, "<nil>")
+}
+
 func TestLostBlocksAtBothEndsOfAGapHideNoOtherBlock(t *testing.T) {
 	t.Parallel()
 	n := newPrunedNode(t, newBucket())

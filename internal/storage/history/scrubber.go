@@ -18,6 +18,8 @@ const (
 	contentBytesPerStep  = 128 << 10
 	// startupSteps run at once after Open, since the archive's settings may have changed.
 	startupSteps = 16
+	// writeProbeBlocks separate the test writes, each of which leaves an object.
+	writeProbeBlocks = 256
 )
 
 // scrubber finds the objects that the archive has lost, before a client needs them.
@@ -127,4 +129,18 @@ func (s *scrubber) checkIndexPart(segments []*run) error {
 		return nil
 	}
 	return err
+}
+
+// newWriteProbeStep returns a task step that finds a full or read-only store before a group is due.
+// It is a task of its own, because such a store still serves the scrubber and all other reads.
+func (x *Index) newWriteProbeStep() func() (bool, error) {
+	var nextPeriod uint64
+	return func() (hasProgress bool, err error) {
+		if period := x.PeekCoverage().Height / writeProbeBlocks; period >= nextPeriod {
+			if err = x.options.Archive.ProbeWrite(x.lifetime, x.options.NodeKey, period); err == nil {
+				nextPeriod = period + 1
+			}
+		}
+		return false, err
+	}
 }

@@ -67,6 +67,7 @@ func (x *Index) listTasks() (tasks []task) {
 	}
 	if hasArchive {
 		addTask("cannot scrub the archive", true, newScrubber(x).runStep)
+		addTask("cannot write to the archive", true, x.newWriteProbeStep())
 		addTask("cannot complete the archive", true, (&archiver{Index: x}).completeArchive)
 		addTask("cannot merge the archive's index", true, x.newMergeStep(familyArchived))
 		addTask("cannot check the archive's index", true, x.checkSuspectSegments)
