@@ -46,3 +46,20 @@ func TestRunbookHasEverySectionOfTheAlertRules(t *testing.T) {
 		}
 	}
 }
+
+// A node exits while its disk is full, and returns only through these restarts.
+func TestUnitsNeverStopRestarting(t *testing.T) {
+	for name, expectedSettings := range map[string]string{
+		"marrow.service":         "StartLimitIntervalSec=0 Restart=always RestartSec=2",
+		"marrow-gateway.service": "StartLimitIntervalSec=0 Restart=always RestartSec=1 RestartPreventExitStatus=2",
+	} {
+		unit := string(testnet.Must(os.ReadFile(name)))
+		if settings := strings.Join(regexp.MustCompile(`(?m)^(StartLimit|Restart).*`).FindAllString(unit, -1), " "); settings != expectedSettings {
+			t.Errorf("%s has %q, expected %q", name, settings, expectedSettings)
+		}
+		// systemd ignores this setting in the section Service.
+		if unitSection, _, _ := strings.Cut(unit, "[Service]"); !strings.Contains(unitSection, "StartLimitIntervalSec") {
+			t.Errorf("%s lacks StartLimitIntervalSec in its section Unit", name)
+		}
+	}
+}

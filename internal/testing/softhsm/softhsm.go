@@ -59,6 +59,8 @@ type Token struct {
 	// PINPath is the pin-source of FormatURI.
 	Label, PINPath          string
 	presentPath, absentPath string
+	// configPath selects the directory of absentPath.
+	configPath string
 }
 
 // NewToken returns a token that is present and has no key. It skips the test if SoftHSM is not installed.
@@ -78,6 +80,7 @@ func NewToken(t testing.TB) *Token {
 	if err != nil || len(paths) != 1 {
 		t.Fatalf("%s has created %d tokens: %v: %s", utility, len(paths), err, output)
 	}
+	token.configPath = configPath
 	token.absentPath, token.presentPath = paths[0], filepath.Join(rootDirectory, "tokens", filepath.Base(paths[0]))
 	token.Insert()
 	return token
@@ -107,3 +110,10 @@ func (k *Token) Remove() { k.requireSuccess(os.Rename(k.presentPath, k.absentPat
 
 // Insert undoes Remove.
 func (k *Token) Insert() { k.requireSuccess(os.Rename(k.absentPath, k.presentPath)) }
+
+// Isolate is Remove, except for the processes whose environment has variable. They have no other token, so
+// a fault of its files, which are in directory, affects no other test.
+func (k *Token) Isolate() (directory, variable string) {
+	k.Remove()
+	return k.absentPath, configVariable + "=" + k.configPath
+}
