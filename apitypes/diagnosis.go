@@ -16,6 +16,8 @@ const (
 	WarningWaitingForRegisteredStake WarningCode = "waiting_for_registered_stake"
 	// WarningDigestStoreFailing means that a validator uses tmpfs in place of its persistent digest store.
 	WarningDigestStoreFailing WarningCode = "digest_store_failing"
+	// WarningCheckpointNotSaved means that the node cannot update its trusted checkpoint, which protects a later restore.
+	WarningCheckpointNotSaved WarningCode = "checkpoint_not_saved"
 	// WarningWaitingForIDs means that no keeper attests the IDs of pending transactions. In protocol version 4, it
 	// means that blocks are empty, because the quorum needs validators that lack old IDs.
 	WarningWaitingForIDs WarningCode = "waiting_for_ids"

@@ -70,6 +70,8 @@ type ReplicaStatus struct {
 	HasWrongValidatorKey bool `json:"-"`
 	// ArePeersMissingBodies says that the peers have refused the body of the highest block that the node lacks.
 	ArePeersMissingBodies bool `json:"-"`
+	// CheckpointError, unless empty, is the failure of the last update of the trusted checkpoint.
+	CheckpointError string `json:"-"`
 	// MayHaveLowerFork says that a halted node still waits for its peers' proofs of a fork below DisputedHeight.
 	MayHaveLowerFork bool `json:"-"`
 	// DisputedHeight is the first height that a fork disputes, or 0 if the node has not halted.

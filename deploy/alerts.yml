@@ -108,6 +108,22 @@ groups:
           summary: The validator uses tmpfs, because its digest store fails. Its status has the error.
           runbook: Persistent digest stores
 
+      - alert: MarrowCheckpointNotSaved
+        expr: marrow_warning{code="checkpoint_not_saved"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot update its trusted checkpoint. Its status has the error.
+          runbook: An outdated checkpoint
+
+      - alert: MarrowPairLacksPartner
+        expr: marrow_lacks_partner == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The other host of this failover pair is not connected, so it can neither take over nor join a mass restart.
+          runbook: Failover pairs
+
       - alert: MarrowFewPersistentStores
         expr: marrow_persistent_stake_ratio <= 1 / 2
         for: 5m

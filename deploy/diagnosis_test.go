@@ -16,6 +16,7 @@ import (
 	"marlowe.example/marrow/internal/node"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/devnet"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/testing/lab/inject"
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -55,6 +56,23 @@ func TestMissingValidatorKeyIsDiagnosed(t *testing.T) {
 	network.Homes[0].ValidatorKey = nil
 	network.StartNode(t.Context(), t, 0, node.Options{})
 	checkDiagnosis(t, network, []string{"MarrowWrongValidatorKey"}, `WARNING: .* validator.key is missing`)
+}
+
+func TestUnwritableCheckpointIsDiagnosed(t *testing.T) {
+	t.Parallel()
+	network := nodetest.CreateNetwork(t, "1")
+	checkpoint := network.Homes[0].LocateCheckpoint(inject.NewFillableDisk(vfs.Default, func() bool { return true }))
+	network.StartNode(t.Context(), t, 0, node.Options{Checkpoint: checkpoint})
+	checkDiagnosis(t, network, []string{"MarrowCheckpointNotSaved"}, `WARNING: the trusted checkpoint cannot be updated.*no space left`)
+}
+
+func TestPairWithoutItsSecondHostIsDiagnosed(t *testing.T) {
+	t.Parallel()
+	spec := testnet.Must(devnet.Spec{ValidatorCount: 1, Pairs: []types.NodeID{0}, Slot: 250 * time.Millisecond}.Complete())
+	spec.BasePort = testnet.Must(devnet.FindBasePort(spec.CountPorts()))
+	network := nodetest.LoadNetwork(t, testnet.Must(devnet.Create(t.TempDir(), spec)))
+	network.StartNode(t.Context(), t, 0, node.Options{})
+	checkDiagnosis(t, network, []string{"MarrowPairLacksPartner"}, `lacks its other host`)
 }
 
 // The link is faster than the repeated timeouts of 250 ms slots, so payments are what fills it.

@@ -60,6 +60,9 @@ func (n *node) publishReport() {
 		isCatchingUp := status.IsBehind || status.State == apitypes.StateRecovering
 		status.Measurements = n.collectMeasurements(registry, isCatchingUp)
 	}
+	if err := r.Trust.GetWriteError(); err != nil {
+		status.CheckpointError = err.Error()
+	}
 	if self, isRegistered := r.Peers.Self(); isRegistered {
 		status.NodeID = &self
 	}

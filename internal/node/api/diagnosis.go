@@ -44,6 +44,7 @@ var warningChecks = []struct {
 	{apitypes.WarningLateStake, (*statusServer).describeLateStake},
 	{apitypes.WarningWrongValidatorKey, (*statusServer).describeWrongValidatorKey},
 	{apitypes.WarningWaitingForIDs, (*statusServer).describeWaitForIDs},
+	{apitypes.WarningCheckpointNotSaved, (*statusServer).describeCheckpointFailure},
 }
 
 // addDiagnosis derives status.Diagnosis and status.IsReady from the other fields.
@@ -116,6 +117,13 @@ func (*Server) describeWrongValidatorKey(status *apitypes.Status) string {
 		return ""
 	}
 	return "the node is a validator's, but does not vote: its validator.key is missing, or is not the registered key"
+}
+
+func (*Server) describeCheckpointFailure(status *apitypes.Status) string {
+	if status.CheckpointError == "" {
+		return ""
+	}
+	return "the trusted checkpoint cannot be updated, so a restore needs a recent --checkpoint: " + status.CheckpointError
 }
 
 func (s *statusServer) describeWaitForIDs(status *apitypes.Status) string {

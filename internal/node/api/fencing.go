@@ -84,6 +84,7 @@ func (s metricSink) sendFencingGauges(fencing *apitypes.Fencing) {
 		fencing.CandidateStakeRatio)
 	s.sendGauge("persistent_stake_ratio", "Share of stake that has registered with a persistent digest store.",
 		fencing.PersistentStakeRatio)
+	s.sendGauge("lacks_partner", "1 if the other host of a failover pair is not connected.", convertBool(fencing.LacksPartner))
 	if fencing.Wait == nil {
 		return
 	}

@@ -58,6 +58,7 @@ type CheckpointStore struct {
 	checkedRevision *uint64
 	nextWriteHeight uint64
 	isWriting       bool
+	writeErr        error
 }
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
@@ -176,6 +177,7 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 	next := &Checkpoint{Header: header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nodes: registry.Nodes()}
 	// A checkpoint that was given, or written by an earlier release, is replaced once the chain has confirmed it.
 	if s.checkedRevision = new(registry.Revision); s.stored != nil && (s.isOwn || s.isUnconfirmed) && s.stored.isEquivalent(next) {
+		s.writeErr = nil
 		return
 	}
 	s.isWriting, next.since = true, s.stored.findSince(next)
@@ -185,7 +187,7 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 		}
 		return s.writeOwnBlock(&header)
 	}, func(err error) {
-		if s.isWriting = false; err == nil {
+		if s.isWriting, s.writeErr = false, err; err == nil {
 			s.stored, s.isOwn = next, true
 			return
 		}
@@ -193,6 +195,9 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 		s.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
 	})
 }
+
+// GetWriteError returns the failure of the last update of the file, or nil if that is current.
+func (s *CheckpointStore) GetWriteError() error { return s.writeErr }
 
 // isSuitable reports whether the quorum that voted on block had finalized its parent
 // and votes on its child. That quorum can then lead a node into the checkpoint's era
