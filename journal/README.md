@@ -173,6 +173,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 
 ### Code structure and testing
 
+- [One table of outages for all outside dependencies](outages-of-dependencies.md)
 - [The replica's effect boundary](replica-structure.md)
 - [The layout of the code](layout.md)
 - [The simulator](simulator.md)
@@ -667,6 +668,11 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 
 ### Operations and monitoring
 
+- [A full or read-only archive looked healthy, and a merge outwaited its repair](archive-probe-only-read.md)
+- [A gateway exited at its start if its token was away, or its nodes answered falsely](gateway-exited-at-its-start.md)
+- [One node that omitted events blocked an inbox](omitting-node-blocked-an-inbox.md)
+- [An outdated checkpoint and half a pair had no alert](protections-without-an-alert.md)
+- [A node never used a tmpfs that was unusable at its start](tmpfs-unusable-at-start.md)
 - [`audit` passed a store that had lost its blocks](audit-of-a-truncated-store.md)
 - [Backup and restore did not follow a symlinked data directory](backup-of-a-symlinked-data-directory.md)
 - [The runbook's backup could fail its own check](backup-order.md)
