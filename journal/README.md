@@ -474,6 +474,11 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Read errors during one start deleted the IDs of all pruned blocks](read-errors-deleted-pruned-ids.md)
 - [One refused start of commit c1218f3 made the blocks since the upgrade unreachable](refused-rollback-skipped-blocks.md)
 - [A restart at a snapshot's height proved no balance without a quorum](restart-at-a-snapshot-proved-no-balance.md)
+- [An archive node that went back to 6412435f never attested again](archive-node-after-a-downgrade.md)
+- [A receipt was unavailable while its node pruned headers](header-fetch-raced-with-pruning.md)
+- [A backup that lacked blocks exited with 0](incomplete-backup-exited-with-0.md)
+- [A power cut removed files that a command had reported as written](output-files-lost-in-a-power-cut.md)
+- [After a power loss, `genesis export` refused a home that had lost no vote](torn-vote-log-counted-as-damage.md)
 - [Restores in quick succession lose old blocks](restores-before-the-backfill.md)
 - [One start of commit 3c61a0d on a pruned home of protocol version 4 erased its ledger](rollback-erased-version-4-home.md)
 - [Nodes with different user IDs could not share an archive directory](shared-archive-directory.md)

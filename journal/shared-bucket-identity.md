@@ -24,7 +24,7 @@ A second tester showed that on real processes, with an erased node and with a ch
 The documented way to copy a bucket leaves the same objects, so the node cannot tell the two apart. It could wait until every other attestation is renewed or has expired,
 but that delays the replacement of lost archive nodes by a day. That was not built. `TestSharedBucketWhoseIDNoRunningNodeKnowsCountsOnce` is an expected failure.
 
-**Cost.** Two small reads per block instead of one per 128, beside about 20. A copied bucket needs two objects deleted. `read-back` has format version 2.
+**Cost.** Two small reads per block instead of one per 128, beside about 20. A copied bucket needs two objects deleted. `read-back` has [a second record](archive-node-after-a-downgrade.md).
 
 **Tests.** `TestNodesThatFindANewBucketAtOnceGetOneIdentity`, `TestBucketKeepsItsIDWhenItsObjectsAreLostOrDamaged`, `TestSharedBucketThatLosesItsIDIsNoSecondStore`,
 `TestNodesWhoseBucketsTurnOutToBeOneFetchTheirBlocksAgain`, `TestReadBackStateOfVersion1KeepsItsStoreAndHeights`.

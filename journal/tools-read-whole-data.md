@@ -9,7 +9,7 @@
 | `audit-passes-damaged-retained-blocks` | Below the snapshot, the audit read only headers. | It checks every retained body and snapshot. After a failed read it names all unreadable heights, with the backup's code. | `TestPrunedNodeServesReceiptsRestartsAndPassesTheAudit` |
 | `export-accepts-restored-home` | The export asked only the block store, which a restore leaves consistent. | It refuses a rollback marker, and a trusted checkpoint above the tip. An observer has no marker, so a restore also records its height. | `TestExportRefusesAHomeThatWasRolledBack` |
 
-An incomplete backup exits with 0: the copy is exact and restorable, and an archive node's backfill takes days. The audit fails for a checkpoint above the tip, which proves a loss, and only warns of a restore.
+An incomplete backup at first exited with 0, and [now exits with 3](incomplete-backup-exited-with-0.md). The audit fails for a checkpoint above the tip, which proves a loss, and only warns of a restore.
 
 **Cost.** Three alternating backups of 137 MB of blocks took 0.50 to 0.64 s, against 0.65 to 0.85 s before, on a busy machine. That home has no index, whose pages are now read once more.
 
