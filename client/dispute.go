@@ -35,6 +35,8 @@ func (c *nodePool) reportDispute(disputedHeight uint64) error {
 func (c *nodePool) checkDispute(current *attempt) error {
 	if current.disputedHeight == 0 {
 		return nil
+	} else if current.isCorroboration {
+		return apitypes.NewDisputedProblem(current.disputedHeight)
 	}
 	return c.handleDispute(current.disputedHeight)
 }

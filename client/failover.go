@@ -57,6 +57,8 @@ type endpoint struct {
 	failedAt atomic.Pointer[time.Time]
 	// falseListAt is the last time at which a list of events that was first requested from the node has failed its checks, or nil.
 	falseListAt atomic.Pointer[time.Time]
+	// silentAt is the time at which an attempt of askOtherNodes has last failed after a long wait, or nil.
+	silentAt atomic.Pointer[time.Time]
 	// openBytes is the size of the submissions that wait for the node's response.
 	openBytes atomic.Int64
 	// ancestorHashes maps heights to the block hashes that verifyAncestor has verified with this node.
@@ -81,6 +83,8 @@ type attempt struct {
 	completedRatio float64
 	// isProbe exempts the request from being probed itself.
 	isProbe bool
+	// isCorroboration is set for an attempt of askOtherNodes, whose claim of a dispute only discards its answer.
+	isCorroboration bool
 	// hasProgressed is set by a stream that delivered an event. It resets the backoff.
 	hasProgressed bool
 	// disputedHeight is the DisputedHeader of the latest response, or 0.

@@ -56,7 +56,8 @@ type outgoing struct {
 // have the status pending or unknown. Sending the same transactions again is
 // always safe. The results alias transactions, which must not change.
 //
-// A node's refusal has no proof, so it gives the status unknown, a Result.Refusal and
+// A node's refusal has no proof, so up to two other nodes get the transaction. Without
+// their receipts, it gives the status unknown, a Result.Refusal and
 // an error that wraps ErrOutcomeUnknown. Sign the correction with the same IDs.
 func (c *Client) SubmitAndWait(ctx context.Context, transactions ...[]byte) ([]Result, error) {
 	return c.submit(ctx, transactions, true, nil)
@@ -115,7 +116,8 @@ func splitChunks(transactions [][]byte, results []Result) (chunks [][]*outgoing)
 // submitChunk sends the unfinished transactions again until none is left.
 func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait time.Duration, finished chan<- *outgoing) error {
 	var refusalErr error
-	var completed []*outgoing
+	var completed, refused []*outgoing
+	var refusingIndex int
 	send := func(current *attempt, sent []*outgoing) error {
 		response, err := c.sendTransactions(ctx, current, sent, wait)
 		if err != nil {
@@ -132,15 +134,19 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 			if cause := transaction.recordResult(response.Results[index], c.genesisHash, wait > 0); cause != nil {
 				unfinished, err = append(unfinished, transaction), cmp.Or(err, cause)
 				continue
-			} else if refusalErr == nil {
-				refusalErr = describeRefusal(transaction.result)
 			}
 			if refusal := transaction.result.Refusal; refusal != nil && transaction.hasOutdatedFormat(refusal) {
 				c.hasItemKinds.Store(true)
+			} else if refusal != nil && wait > 0 && len(c.endpoints) > 1 {
+				refused, refusingIndex = append(refused, transaction), current.index
+				continue
+			}
+			if refusalErr == nil {
+				refusalErr = describeRefusal(transaction.result)
 			}
 			completed = append(completed, transaction)
 		}
-		current.completedRatio = float64(len(completed)) / float64(len(sent))
+		current.completedRatio = float64(len(sent)-len(unfinished)) / float64(len(sent))
 		return err
 	}
 	retryCount, load := 0, describeLoad(unfinished)
@@ -157,6 +163,14 @@ func (c *Client) submitChunk(ctx context.Context, unfinished []*outgoing, wait t
 		}
 		return err
 	})
+	if len(refused) > 0 {
+		c.resubmitRefused(ctx, refusingIndex, refused, wait)
+	}
+	for _, transaction := range refused {
+		if refusalErr = cmp.Or(refusalErr, describeRefusal(transaction.result)); finished != nil {
+			finished <- transaction
+		}
+	}
 	isOverloaded := GetCode(err) == CodeOverloaded
 	if isOverloaded {
 		first = unfinished[0]

@@ -8,6 +8,7 @@ import (
 
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/returns"
+	"marlowe.example/marrow/types"
 )
 
 func TestProblemOfANodeIsNeverTheOutcomeOfAReturn(t *testing.T) {
@@ -32,4 +33,23 @@ func TestProblemOfANodeIsNeverTheOutcomeOfAReturn(t *testing.T) {
 			payee.postAction("member0/a/return", `{"id": "r1", "amount": "4", "reason": "FOCR"}`).requireAnswer(http.StatusServiceUnavailable)
 		}
 	}
+}
+
+func TestNodeThatDeniesAPaymentTurnsNoReturnIntoAPayment(t *testing.T) {
+	n := startNetwork(t)
+	n.startGateway(0).postPayment(`{"id": "a", "to": "member1", "amount": "10"}`).requireAnswer(http.StatusOK)
+	payee := n.startGateway(1)
+	payee.postAction("member0/a/return", `{"id": "r1", "amount": "4", "reason": "FOCR"}`).requireAnswer(http.StatusOK)
+	payee.postAction("member0/a/return", `{"id": "r2", "amount": "5", "reason": "FOCR"}`).requireAnswer(http.StatusOK)
+	dishonestURL := n.startProxy(func(response *http.Response) {
+		if response.Request.URL.Path == "/v1/outcomes" {
+			editJSON(response, func(document *client.LookupResponse) {
+				for index := range document.Lookups {
+					document.Lookups[index].Status, document.Lookups[index].Receipt = types.StatusUnknown, nil
+				}
+			})
+		}
+	})
+	payer := n.startGateway(0, func(config *Config) { config.Client = n.newClient(dishonestURL, n.Nodes[0].API) })
+	payer.requireEvents("", "return a settled FOCR, return a settled FOCR")
 }

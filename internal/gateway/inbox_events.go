@@ -14,7 +14,6 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/internal/payment/returns"
-	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
 )
@@ -98,16 +97,15 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 	return converted, err
 }
 
-// lookUpShared is a returns.OutcomeSource whose single IDs join the lookups of other events.
+// lookUpShared is a returns.OutcomeSource whose single IDs first join the lookups of other events.
 func (c *eventConverter) lookUpShared(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
-	if len(query.IDs) > 1 {
-		return c.config.Client.LookupOutcomes(ctx, query)
+	if len(query.IDs) == 1 {
+		if result, err := c.lookUpPayment(ctx, paymentName{query.Member, query.IDs[0]}); err == nil && result.Receipt != nil && result.Status.IsFinal() {
+			return []client.Lookup{{ID: query.IDs[0], Status: result.Status, Receipt: result.Receipt}}, nil
+		}
+		ctx = client.WithSingleInheritedAnswer(ctx)
 	}
-	result, err := c.lookUpPayment(ctx, paymentName{query.Member, query.IDs[0]})
-	if result.Reason == run.ReasonPruned {
-		err = client.NewProblem(client.CodePruned, "%v", result.Cause)
-	}
-	return []client.Lookup{{ID: query.IDs[0], Status: result.Status, Receipt: result.Receipt}}, err
+	return c.config.Client.LookupCorroboratedOutcomes(ctx, query)
 }
 
 // classifyEvent returns "" for an event that the inbox omits. It leaves a return as a payment.

@@ -74,6 +74,11 @@ func (c *Connection) LookupOutcomes(ctx context.Context, query client.LookupRequ
 	return confirmLookup(ctx, c, query.Member, func() ([]client.Lookup, error) { return c.Client.LookupOutcomes(ctx, query) })
 }
 
+// LookupCorroboratedOutcomes applies confirmLookup.
+func (c *Connection) LookupCorroboratedOutcomes(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
+	return confirmLookup(ctx, c, query.Member, func() ([]client.Lookup, error) { return c.Client.LookupCorroboratedOutcomes(ctx, query) })
+}
+
 // GetOutcome applies confirmLookup.
 func (c *Connection) GetOutcome(ctx context.Context, member, id string) (*client.Lookup, error) {
 	return confirmLookup(ctx, c, member, func() (*client.Lookup, error) { return c.Client.GetOutcome(ctx, member, id) })

@@ -103,7 +103,7 @@ func printDisputedLookup(a *app.App, lookup *client.Lookup) error {
 
 // lookUpOutcome is GetOutcome with a receipt for c.DocumentVerifier.
 func lookUpOutcome(ctx context.Context, c *app.Connection, member, id string) (*client.Lookup, error) {
-	lookups, err := c.LookupOutcomes(ctx, client.LookupRequest{Member: member, IDs: []string{id}})
+	lookups, err := c.LookupCorroboratedOutcomes(ctx, client.LookupRequest{Member: member, IDs: []string{id}})
 	if err != nil {
 		return nil, err
 	}

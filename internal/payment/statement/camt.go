@@ -49,7 +49,7 @@ func (q *Query) findReturnedID(ctx context.Context, genesis *types.Genesis, entr
 	lookUp := func(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
 		q.PauseTimeout()() // WriteStatement has paused the timeout for this entry, and a lookup needs it.
 		// A lookup can rest on a disputed block although the entry does not. Only undisputed receipts count.
-		lookups, err := q.Client.AcceptDisputes().LookupOutcomes(ctx, query)
+		lookups, err := q.Client.AcceptDisputes().LookupCorroboratedOutcomes(ctx, query)
 		for index := range lookups {
 			if lookups[index].IsDisputed {
 				lookups[index].Status, lookups[index].Receipt = types.StatusUnknown, nil

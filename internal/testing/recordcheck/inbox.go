@@ -165,10 +165,6 @@ func (h *hub) checkInboxPage(e *exchange, cursor string, page *inboxPage) {
 		for index := start; index < end; index++ {
 			expected := &events[index]
 			expectedType := classifyEvent(expected, h.name)
-			if *liePercent > 0 && expectedType == "return" && len(remaining) > 0 && remaining[0].Type == "payment" {
-				addCount("returns that a lie has shown as payments", 1)
-				expectedType = "payment"
-			}
 			isNext := expectedType != "" && len(remaining) > 0 && remaining[0].Type == expectedType && h.isSameInboxEvent(&remaining[0], expected)
 			if expectedType == "" || (!isNext && isOptionalMessage(expected)) {
 				continue
