@@ -174,7 +174,10 @@ func (c *entryVerifier) locateTransfers(ctx context.Context, current *attempt, e
 		current.requireHeight(entries[index].Height)
 	}
 	lookups, err := c.fetchLookups(ctx, current, query)
-	if err != nil {
+	if code := GetCode(err); code == CodeInvalidRequest || code == CodeUnknownMember {
+		// The query has only what a node has claimed, so the caller's request is not the cause.
+		return newUnprovenEntryError(&entries[indexes[0]])
+	} else if err != nil {
 		return err
 	}
 	for offset, index := range indexes {

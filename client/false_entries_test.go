@@ -62,6 +62,8 @@ func TestFalseEntryIsRefused(t *testing.T) {
 	type list = client.EntryList
 	for name, edit := range map[string]func(*list){
 		"penalty amount":    func(l *list) { l.Entries[2].Amount = "9.00" },
+		"invalid payer":     func(l *list) { l.Entries[0].From.Member = "" },
+		"unknown payer":     func(l *list) { l.Entries[0].From.Member = "nobody" },
 		"penalized node":    func(l *list) { l.Entries[2].Validator = new(types.NodeID(0)) },
 		"deposit amount":    func(l *list) { l.Entries[4].Amount = "9.00" },
 		"repeated deposit":  func(l *list) { l.Entries = slices.Insert(l.Entries, 4, l.Entries[4]) },

@@ -92,7 +92,9 @@ type Gateway struct {
 	registry atomic.Pointer[registry]
 	payments batcher[*payment.File, run.Result]
 	lookups  batcher[paymentName, run.Result]
-	workers  *workerPool
+	// corroborations has the lookups that a return needs, and for which a node has shown no final receipt.
+	corroborations batcher[paymentName, client.Lookup]
+	workers        *workerPool
 	// collections is nil unless Config.OwnsProcess is set.
 	collections *collectionScheduler
 	searches    *limiter.Limiter
@@ -145,6 +147,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		waitUntilReady: func() { g.signer.waitForSlot(g.lifetime) },
 	}
 	g.lookups = batcher[paymentName, run.Result]{getDelay: func() time.Duration { return lookupBatchDelay }, process: g.lookUpBatch}
+	g.corroborations = batcher[paymentName, client.Lookup]{getDelay: g.lookups.getDelay, process: g.corroborateBatch}
 	g.quotationSearches = batcher[quotationSearch, searchMatch]{getDelay: g.getPollDelay, process: g.searchQuotations}
 	g.eventsByCursor, _ = lru.New[string, *client.Event](maxCachedEvents) // Only a size below 1 fails.
 	g.searches = limiter.New("searches for references", maxBulkReads, maxQueuedReads, config.Timeout)

@@ -14,6 +14,7 @@ import (
 	"marlowe.example/marrow/client"
 	"marlowe.example/marrow/internal/payment/iso20022"
 	"marlowe.example/marrow/internal/payment/returns"
+	"marlowe.example/marrow/internal/payment/run"
 	"marlowe.example/marrow/internal/payment/statement"
 	"marlowe.example/marrow/types"
 )
@@ -97,15 +98,47 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 	return converted, err
 }
 
-// lookUpShared is a returns.OutcomeSource whose single IDs first join the lookups of other events.
+// lookUpShared is a returns.OutcomeSource whose single IDs join the lookups of other events.
 func (c *eventConverter) lookUpShared(ctx context.Context, query client.LookupRequest) ([]client.Lookup, error) {
-	if len(query.IDs) == 1 {
-		if result, err := c.lookUpPayment(ctx, paymentName{query.Member, query.IDs[0]}); err == nil && result.Receipt != nil && result.Status.IsFinal() {
-			return []client.Lookup{{ID: query.IDs[0], Status: result.Status, Receipt: result.Receipt}}, nil
-		}
-		ctx = client.WithSingleInheritedAnswer(ctx)
+	if len(query.IDs) > 1 {
+		return c.config.Client.LookupCorroboratedOutcomes(ctx, query)
 	}
-	return c.config.Client.LookupCorroboratedOutcomes(ctx, query)
+	name := paymentName{query.Member, query.IDs[0]}
+	result, err := c.lookUpPayment(ctx, name)
+	if result.Receipt == nil || !result.Status.IsFinal() {
+		other, otherErr := c.corroborations.submitInput(ctx, name)
+		if otherErr != nil || other.Receipt != nil {
+			return []client.Lookup{other}, otherErr
+		}
+	}
+	if result.Reason == run.ReasonPruned {
+		err = client.NewProblem(client.CodePruned, "%v", result.Cause)
+	}
+	return []client.Lookup{{ID: query.IDs[0], Status: result.Status, Receipt: result.Receipt}}, err
+}
+
+// corroborateBatch asks several nodes for names. A refusal by all of them gives no receipts, and no error.
+func (g *Gateway) corroborateBatch(names []paymentName) ([]client.Lookup, error) {
+	ctx, cancel := g.limitDuration(g.lifetime)
+	defer cancel()
+	lookups, indexesByPayer := make([]client.Lookup, len(names)), map[string][]int{}
+	for index, name := range names {
+		indexesByPayer[name.payer] = append(indexesByPayer[name.payer], index)
+	}
+	for payer, indexes := range indexesByPayer {
+		query := client.LookupRequest{Member: payer}
+		for _, index := range indexes {
+			query.IDs = append(query.IDs, names[index].id)
+		}
+		found, err := g.config.Client.LookupCorroboratedOutcomes(client.WithSingleInheritedAnswer(ctx), query)
+		if err != nil && (client.GetCode(err) == "" || ctx.Err() != nil) {
+			return lookups, err
+		}
+		for position, lookup := range found {
+			lookups[indexes[position]] = lookup
+		}
+	}
+	return lookups, nil
 }
 
 // classifyEvent returns "" for an event that the inbox omits. It leaves a return as a payment.
