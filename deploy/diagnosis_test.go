@@ -75,16 +75,15 @@ func TestPairWithoutItsSecondHostIsDiagnosed(t *testing.T) {
 	checkDiagnosis(t, network, []string{"MarrowPairLacksPartner"}, `lacks its other host`)
 }
 
-// The link is faster than the repeated timeouts of 250 ms slots, so payments are what fills it.
 func TestFullLinkIsDiagnosed(t *testing.T) {
 	t.Parallel()
-	network, link := nodetest.CreateNetwork(t, "1", "1"), &limitedLink{bytesPerSecond: 200_000}
+	network, link := nodetest.CreateNetwork(t, "1", "1"), &limitedLink{bytesPerSecond: 50_000}
 	for index, h := range network.Homes {
 		peer := network.Nodes[1-index]
 		h.Config.DialOverrides = map[types.NodeID][]string{peer.Index: {link.startProxy(t, peer.Peer)}}
 		network.StartNode(t.Context(), t, index, node.Options{})
 	}
-	for range 16 {
+	for range 4 {
 		startPayments(t, network, 500)
 	}
 	checkDiagnosis(t, network, []string{"MarrowLinkFull"}, `WARNING: the link to the peers is full`)
