@@ -575,6 +575,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Without a genesis, `watch` stayed on a partitioned node](watch-stayed-on-partitioned-node.md)
 - [A recall stopped an inbox in XML](xml-inbox-stopped.md)
 - [The zero time as a bound selected all entries](zero-time-bound.md)
+- [One node's denial or refusal was final](unproven-denials-were-final.md)
 
 ### Repeated payments and payment files
 

@@ -9,8 +9,11 @@
 | Refused proofs with `expect_fork` | Two error texts, ignored from the start | Typed errors, each after a reported fork that its node has reached | `TestTamperedHistoryFails` |
 | Receipts of an unproven era | A count | An observed fork, and at most two blocks per height from the fork on | The same |
 | `wrong_format` | A pass if the genesis precedes version 5 | A pass within 16 slots of the upgrade | `TestWrongFormatPassesOnlyNearTheUpgrade` |
+| `TestFullLinkIsDiagnosed` | Four times the link and the load | 50 kB/s, and four payers | |
+| The record check's returns | A pass for a return that a lie shows as a payment | No excuse, after [a fix](unproven-denials-were-final.md) | |
 | Skipped tests | No trace in CI | A list, and a failure for any reason that CI can remove | `TestEachSkipIsRecorded` |
 
 The checker does not know which branch a client follows, so it cannot require that a refused node is on the other one. A refusal in a stream names no node.
 
 The vectors lack four schemas, whose terms of use were not checked, so they are not in the repository. CI checks only the syntax of those messages, and lists the skips.
+With the ISO schemas of camt.029, camt.052 and camt.056 added by hand, the tests of package `iso20022` passed.

@@ -46,5 +46,5 @@ func PrintArchiveNodeStatus(a *app.App, list *apitypes.ArchiveNodeList) {
 }
 
 // ArchiveDiskNote gives the growth that docs/archives.md states.
-const ArchiveDiskNote = "An archive node keeps every block: about 50 GB per day at 4,000 transfers/s, " +
+const ArchiveDiskNote = "An archive node keeps every block: about 50 GB per day at 4,000 transfers/s, or 250 GB with payment details, " +
 	"on its disk or in an object store."
