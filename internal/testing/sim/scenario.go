@@ -106,9 +106,6 @@ func RunSeed(mode Mode, seed uint64, trace io.Writer) (c *Cluster) {
 			config.ArchiveNodeCount = types.MinArchiveCopies
 		}
 		config.Limits, config.TuningDivisor = drawLimits(random), drawElement[int64](random, 1, 1, 16, 1024)
-		if isSparse {
-			config.Limits.LinkBitsPerSecond *= 4 // A flood of stray votes goes to four times as many peers.
-		}
 		config.UnbondingBlocks = 1 + random.Uint64N(4)
 		config.Byzantine = drawFaulty(random, len(s.bounds), random.IntN(3), s.bounds.isBelowThird)
 	} else {
