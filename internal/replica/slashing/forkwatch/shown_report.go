@@ -34,6 +34,27 @@ func newReportNotice(report *types.ForkReport) *notice {
 	return &notice{Branch: voteindex.Branch{Proof: report.Branches[0]}, report: encoded}
 }
 
+// sendReportNotices first sends each of peers the branch that its history contradicts, on which it halts even if
+// it reads no report. It has to ask, because a peer pauses its investigations after a branch that it shares.
+func (w *Watcher) sendReportNotices(peers []wire.Peer) {
+	branches, payload, query := listBranches(w.report), codec.Encode(newReportNotice(w.report)), new(request)
+	for _, branch := range branches {
+		query.heights = append(query.heights, branch.Proof.ProvenHeader().Height)
+	}
+	for _, peer := range peers {
+		i := &investigation{Watcher: w, finishWithError: func(error) { w.ctx.Send(peer, wire.KindForkNotice, payload) }}
+		i.fetchResponse(peer, query, func(answer *response) {
+			for index, hash := range answer.hashes {
+				if branch := branches[index]; hash != (types.Hash{}) && hash != branch.Proof.ProvenHeader().Hash() {
+					w.ctx.Send(peer, wire.KindForkNotice, codec.Encode(limitBranchSize(branch)))
+					break
+				}
+			}
+			i.finishWithError(nil)
+		})
+	}
+}
+
 func (w *Watcher) handleReportNotice(peer wire.Peer, received *notice) {
 	if w.isReported(received.Proof.ProvenHeader()) {
 		return
@@ -86,15 +107,22 @@ func (w *Watcher) ExamineReport(shown *types.ForkReport, done func(error)) {
 	})
 }
 
+// listBranches returns the branches of report, each with the votes of its evidence.
+func listBranches(report *types.ForkReport) (branches []*voteindex.Branch) {
+	var certificates []types.Aggregate
+	for _, record := range report.Evidence {
+		certificates = append(certificates, record.First, record.Second)
+	}
+	for _, proof := range report.Branches {
+		branches = append(branches, &voteindex.Branch{Proof: proof, Certificates: certificates})
+	}
+	return branches
+}
+
 // findOwnConflict returns the branch of verified that conflicts with the node's history, or nil. It returns
 // verified too, or the node's own report if its history has left both branches below their fork.
 func (w *Watcher) findOwnConflict(verified *types.ForkReport) (*voteindex.Branch, *types.ForkReport) {
-	var certificates []types.Aggregate
-	for _, record := range verified.Evidence {
-		certificates = append(certificates, record.First, record.Second)
-	}
-	for _, proof := range verified.Branches {
-		branch := &voteindex.Branch{Proof: proof, Certificates: certificates}
+	for _, branch := range listBranches(verified) {
 		own, err := voteindex.BuildForkReport(w.ctx.Genesis, w.ctx.Scheme, cmp.Or(w.fetchingStore, w.store), branch)
 		switch {
 		case err != nil:

@@ -8,7 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/codec"
+	"marlowe.example/marrow/internal/replica/loop/looptest"
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch/forktest"
+	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/voteindex"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -34,6 +37,29 @@ func (c *cluster) showReport(report *types.ForkReport) (err error) {
 	c.nodes[0].ExamineReport(report.OmitSetProofs(), func(result error) { err = result })
 	c.runForSlots(6)
 	return err
+}
+
+// The other nodes drop notices with a report, like those of 6412435f. Node 0 is below the fork.
+func TestReportShownToALaggingNodeHaltsPeersThatReadNoReport(t *testing.T) {
+	scenario := forktest.Scenario{Common: make([]forktest.Step, 2), First: make([]forktest.Step, 3), Second: make([]forktest.Step, 3)}
+	for side := range 2 {
+		c := newCluster(testnet.Config{}, scenario, 0)
+		report, peerSide := buildReport(c.Fork, c.Height), c.Sides[side]
+		c.Sides[0] = forktest.New(testnet.Config{}, forktest.Scenario{Common: scenario.Common}).Sides[0]
+		c.Sides[1] = peerSide
+		for _, id := range []types.NodeID{0, 1, 3, 5} {
+			c.nodes = append(c.nodes, c.startNode(id, vfs.NewCrashableMem()))
+		}
+		c.network.Filter = func(m *looptest.Message) bool {
+			return m.Kind != wire.KindForkNotice || codec.Decode(m.Payload, new(voteindex.Branch)) == nil
+		}
+		testnet.Must(0, c.showReport(report))
+		for _, node := range c.nodes {
+			if !node.IsHalted() {
+				t.Errorf("node %d has not halted beside peers on side %d", node.process.Peer.Node, side)
+			}
+		}
+	}
 }
 
 func TestShownReportOfEachKindHaltsEveryNode(t *testing.T) {

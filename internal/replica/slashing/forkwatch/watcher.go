@@ -188,10 +188,7 @@ func (w *Watcher) recordReport(branch *voteindex.Branch, report *types.ForkRepor
 	}
 	w.ctx.Logger.Error("verified conflicting finality and built the fork report",
 		"height", report.Height, "halted", mustHalt, "offender_stake", report.OffenderStake, "total_stake", report.TotalStake)
-	w.isHalted, w.conflict, w.report = mustHalt, branch, report
-	if branch != nil && len(codec.Encode(branch)) > maxNoticeBytes {
-		w.conflict = &voteindex.Branch{Proof: branch.Proof}
-	}
+	w.isHalted, w.conflict, w.report = mustHalt, limitBranchSize(branch), report
 	w.storeFork()
 	w.sendNotices()
 	if startsHalt {
@@ -224,18 +221,23 @@ func (w *Watcher) ContinueHalt() {
 }
 
 func (w *Watcher) sendNotices() {
-	var payload []byte
 	switch {
 	case w.conflict != nil:
-		payload = codec.Encode(w.conflict)
+		payload := codec.Encode(w.conflict)
+		for _, peer := range w.samplePeers(noticeFanOut) {
+			w.ctx.Send(peer, wire.KindForkNotice, payload)
+		}
 	case w.report != nil:
-		payload = codec.Encode(newReportNotice(w.report))
-	default:
-		return
+		w.sendReportNotices(w.samplePeers(noticeFanOut))
 	}
-	for _, peer := range w.samplePeers(noticeFanOut) {
-		w.ctx.Send(peer, wire.KindForkNotice, payload)
+}
+
+// limitBranchSize omits the certificates of a branch that exceeds maxNoticeBytes. branch can be nil.
+func limitBranchSize(branch *voteindex.Branch) *voteindex.Branch {
+	if branch != nil && len(codec.Encode(branch)) > maxNoticeBytes {
+		return &voteindex.Branch{Proof: branch.Proof}
 	}
+	return branch
 }
 
 // samplePeers includes observers, standbys and halted nodes.
