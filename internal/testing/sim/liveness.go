@@ -38,6 +38,8 @@ type livenessMonitor struct {
 	// only its own blocks, and omit the registrations. It is valid if hasWaited.
 	hasWaited   bool
 	firstWaitAt time.Duration
+	// confirmedAt is the last confirmation that has changed a process.
+	confirmedAt time.Duration
 	// lastWaitAt is the last tick of a wait. A key that is a quorum alone stays in connectedAt across a change of host.
 	lastWaitAt time.Duration
 

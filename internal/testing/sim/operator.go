@@ -33,7 +33,7 @@ func (h *Host) confirmDisk(acceptsRollback bool) bool {
 	}
 	if entries := c.incarnations.entries[p.turn.View.Era()]; entries != nil {
 		if p.confirmedEntry == nil || *p.confirmedEntry != entries[h.Node] {
-			p.confirmedAt = c.liveness.clock
+			p.confirmedAt, c.liveness.confirmedAt = c.liveness.clock, c.liveness.clock
 		}
 		c.incarnations.confirmedAt[h.incarnation], p.confirmedEntry = c.Elapsed(), new(entries[h.Node])
 	}

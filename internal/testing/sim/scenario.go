@@ -245,7 +245,7 @@ func (s *scenario) checkOutcome() {
 	}
 	switch s.checkConvergenceUntil(s.waitsPermanently); {
 	case s.waitsPermanently():
-		s.recordEvent("permanent_wait")
+		s.checkPermanentWait()
 	case s.mode == ModeWithin && len(s.Violations) == 0:
 		s.checkNormalService()
 	}
@@ -269,5 +269,32 @@ func (c *Cluster) checkForkOutcome(timeout time.Duration) {
 // waitsPermanently reports whether a required wait has outlasted all confirmations. The operators
 // confirm only what is true, which may not suffice beside restored disks and pairs.
 func (s *scenario) waitsPermanently() bool {
-	return s.mode == ModeWithin && s.liveness.isWaitingFor(confirmationDelay+2*Slot+tickInterval)
+	const reactionTime = 2*Slot + tickInterval
+	m := &s.liveness
+	return s.mode == ModeWithin && m.isWaitingFor(confirmationDelay+reactionTime) && m.clock >= m.confirmedAt+reactionTime
+}
+
+// checkPermanentWait requires that no permit would be possible even if every correct key without a rollback
+// and without a second host were registered.
+func (s *scenario) checkPermanentWait() {
+	s.recordEvent("permanent_wait")
+	var intact, single, correct types.Bitmap
+	for _, h := range s.listHosts(func(h *Host) bool { return h.isCorrect() && h.IsRunning() }) {
+		if correct.Add(h.Node); h.isPaired() {
+			continue
+		}
+		if single.Add(h.Node); !h.isRolledBack && !h.mayShowRollback {
+			intact.Add(h.Node)
+		}
+	}
+	canPermit := func(set *types.ValidatorSet, _ types.Bitmap, _ time.Duration) bool {
+		if s.incarnations.entries[set.Era()] == nil {
+			return isQuorum(set, correct, 0) && set.ExceedsThird(set.SumStake(intact))
+		}
+		return s.meetsThresholds(set, types.PermitMajority, intact, correct) || s.meetsThresholds(set, types.PermitMassRestart, intact, single)
+	}
+	if s.holdsInEachEra(canPermit, correct, s.liveness.clock) {
+		s.reportViolation(PropertyConvergence, "finality waits for good, although the keys %v are intact and no pairs%v",
+			slices.Collect(intact.All()), (*hostSummary)(s.Cluster))
+	}
 }
