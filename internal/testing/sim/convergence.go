@@ -32,11 +32,11 @@ func (h *Host) hasProperRole() bool {
 
 // checkCatchUp finds a host that is stuck while the others finalize without it.
 func (c *Cluster) checkCatchUp() {
-	since := c.liveness.clock - catchUpDeadline
+	since := c.liveness.excludeWaits(c.liveness.clock - catchUpDeadline)
 	for _, h := range c.listHosts((*Host).IsRunning) {
 		if h.hasProperRole() && h.Height()+maxLagBlocks >= c.Height() {
 			h.process.caughtUpAt = c.liveness.clock
-		} else if max(h.process.caughtUpAt, c.liveness.lastWaitAt) < since && c.hasConnectedQuorum(since, h) {
+		} else if h.process.caughtUpAt < since && c.hasConnectedQuorum(since, h) {
 			c.reportViolation(PropertyConvergence, "%v has not caught up within %v of reaching a quorum%v", h, catchUpDeadline, (*hostSummary)(c))
 		}
 	}

@@ -40,8 +40,8 @@ type livenessMonitor struct {
 	firstWaitAt time.Duration
 	// confirmedAt is the last confirmation that has changed a process.
 	confirmedAt time.Duration
-	// lastWaitAt is the last tick of a wait. A key that is a quorum alone stays in connectedAt across a change of host.
-	lastWaitAt time.Duration
+	// waitTicks has the times of the ticks of waits. A key that is a quorum alone stays in connectedAt across a change of host.
+	waitTicks []time.Duration
 
 	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
 	targetTicks []time.Duration
@@ -58,6 +58,14 @@ func (m *livenessMonitor) recordFinality(continuesWait bool) {
 // isWaitingFor reports whether a required wait has lasted for duration, apart from Byzantine leaders' blocks.
 func (m *livenessMonitor) isWaitingFor(duration time.Duration) bool {
 	return m.isWaiting && m.clock-m.firstWaitAt >= duration
+}
+
+// excludeWaits returns the earlier start of a deadline from since, if the ticks of required waits do not count.
+func (m *livenessMonitor) excludeWaits(since time.Duration) time.Duration {
+	for index := len(m.waitTicks) - 1; index >= 0 && m.waitTicks[index] >= since; index-- {
+		since -= tickInterval
+	}
+	return since
 }
 
 // findTargetStart returns the time since which targetTicks add up to target. It is negative until they do.
@@ -116,7 +124,7 @@ func (c *Cluster) checkLiveness() {
 }
 
 func (c *Cluster) checkFinalityGap(limit, since time.Duration, property Property) {
-	if max(c.liveness.finalizedAt, c.liveness.lastWaitAt) < since && c.hasConnectedQuorum(since) {
+	if since = c.liveness.excludeWaits(since); c.liveness.finalizedAt < since && c.hasConnectedQuorum(since) {
 		c.reportViolation(property, "no finality for %v with a connected quorum%v", limit, (*hostSummary)(c))
 	}
 }

@@ -95,7 +95,9 @@ func (c *Cluster) measureRequiredWait() {
 	if !m.hasWaited {
 		m.hasWaited, m.firstWaitAt = true, m.clock
 	}
-	m.lastWaitAt = m.clock
+	if len(m.waitTicks) == 0 || m.waitTicks[len(m.waitTicks)-1] < m.clock {
+		m.waitTicks = append(m.waitTicks, m.clock)
+	}
 	wait := m.clock - m.waitingSince
 	if c.LongestRequiredWait = max(c.LongestRequiredWait, wait); wait == finalityTarget {
 		c.recordEvent("required_wait")
