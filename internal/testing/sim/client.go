@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -10,10 +11,10 @@ import (
 
 // request is a transaction of one item that has no outcome yet.
 type request struct {
-	// hasLackedKeepers says that hasLostKeepers has held for its member at an attempt.
-	hasLackedKeepers bool
-	transaction      types.RawTransaction
-	id               types.IDDigest
+	// lackedKeepersAt is the block time of the last attempt at which hasLostKeepers has held for its member.
+	lackedKeepersAt time.Time
+	transaction     types.RawTransaction
+	id              types.IDDigest
 	// sign returns the transaction with an expiry that follows from slot.
 	sign func(slot uint64) []byte
 }
@@ -125,9 +126,12 @@ func (c *Cluster) sendRequest(submitted *request) (hasOutcome bool) {
 	if !h.isResponsive() {
 		return false
 	}
-	// A jump of block time or the loss of its keepers expires the transaction, and the client signs its ID again.
-	submitted.hasLackedKeepers = submitted.hasLackedKeepers || c.hasLostKeepers(submitted.getMember())
-	mayExpire := c.Counters["clock_jump"] > 0 || submitted.hasLackedKeepers
+	// A jump of block time expires the transaction, and so do keepers that return less than waitDeadline
+	// before its expiry. The client then signs its ID again.
+	if c.hasLostKeepers(submitted.getMember()) {
+		submitted.lackedKeepersAt = c.Genesis.SlotEnd(c.Registry().Slot)
+	}
+	mayExpire := c.Counters["clock_jump"] > 0 || submitted.lackedKeepersAt.Add(waitDeadline).After(submitted.transaction.Expiry)
 	if slot := c.Registry().Slot; mayExpire && c.history.outcomeHeights[submitted.id] == 0 && c.Genesis.SlotEnd(slot).After(submitted.transaction.Expiry) {
 		c.recordEvent("expired_request")
 		submitted.transaction = parseRequest(submitted.sign(slot)).transaction
