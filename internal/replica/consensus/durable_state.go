@@ -24,13 +24,17 @@ const hungDiskDelay = 4 * time.Second
 type storedProofs struct {
 	protocol.Status
 	lost []*protocol.Proof
+	pair *pairRecord
 }
 
-// Code omits an empty list of lost proofs.
+// Code omits the trailing fields that are empty.
 func (s *storedProofs) Code(c *codec.Coder) {
 	s.Status.Code(c)
-	if len(s.lost) > 0 || c.HasInput() {
+	if len(s.lost) > 0 || s.pair != nil || c.HasInput() {
 		codec.SliceFunc(c, &s.lost, maxLostProofs, func(proof **protocol.Proof) { codec.Optional(c, proof) })
+	}
+	if s.pair != nil || c.HasInput() {
+		codec.Optional(c, &s.pair)
 	}
 }
 
@@ -41,6 +45,8 @@ type durableState struct {
 	lostProofs []*protocol.Proof
 	// isRolledBack says that the disk is known to have lost state, and that the process has not been active since.
 	isRolledBack bool
+	// pairRecord is immutable, or nil. It shares the file of the watermarks, so no disk can lose it and keep those.
+	pairRecord *pairRecord
 
 	// waiting groups the callers of afterStore into one fsync.
 	waiting   []func(stored *protocol.Status)
@@ -77,6 +83,7 @@ func (s *durableState) restoreStatus(record signer.Stored) (lastSignedView *type
 	if err := codec.Decode(record.Proofs, &stored); err != nil {
 		return nil, fmt.Errorf("decode the stored proofs: %w", err)
 	}
+	s.pairRecord = stored.pair
 	hasLostBlocks := stored.Finality.Header.Height > s.status.GetHeight()
 	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
 		if proof == nil || !s.status.IsHigher(proof) {
@@ -155,7 +162,7 @@ func (s *durableState) isHung() bool {
 // signs (rule 1). done, unless nil, gets the proofs that were stored. LaneDisk is FIFO,
 // so signatures leave in the order in which they were decided.
 func (s *durableState) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
-	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
+	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs), pair: s.pairRecord}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
 	if request.Fence == nil {
 		request.Fence = s.buildFence()

@@ -9,6 +9,8 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/loop"
+	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 )
@@ -16,6 +18,9 @@ import (
 // partnerProbeTimeoutCount probe timeouts without a presence make the other host absent. The unregistered
 // host of a pair probes once per timeout.
 const partnerProbeTimeoutCount = 4
+
+// pairEndBlockCount blocks that an active process finalizes end a pair whose file the operator has deleted.
+const pairEndBlockCount = 2
 
 var pairRecordFormat = recordlog.Format{Name: "partner", Version: 1}
 
@@ -39,12 +44,21 @@ type partnerWaiver struct {
 	confirmedAt time.Duration
 }
 
+// pairEnding is the operator's statement, by deleting the file of the pairRecord, that the other host is disabled.
+// That host may have finalized blocks before, so the pair lasts until this one has finalized a later block.
+type pairEnding struct {
+	startTime time.Time
+	// endHeight is zero while the process is not active.
+	endHeight uint64
+}
+
 // pairState decides whether the own key is a pair, and which instance is the partner (rule 14).
 type pairState struct {
 	*core
-	roster *fencing.Roster
-	// record and waiver can be nil.
-	record *pairRecord
+	durable *durableState
+	roster  *fencing.Roster
+	// ending and waiver can be nil.
+	ending *pairEnding
 	waiver *partnerWaiver
 	// listedHeight, unless zero, is the last own height at which the ledger has listed a second address.
 	listedHeight uint64
@@ -55,15 +69,20 @@ func (p *pairState) loadRecord() error {
 	payload, err := recordlog.ReadFile(p.FS, p.PartnerPath, pairRecordFormat)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		if p.durable.pairRecord != nil {
+			p.ctx.Logger.Warn("the record of the failover pair was deleted; the pair ends once this node is active and has finalized new blocks",
+				"path", p.PartnerPath)
+			p.ending = &pairEnding{startTime: p.ctx.Now()}
+		}
 		return nil
 	case errors.Is(err, recordlog.ErrDamaged):
 		p.ctx.Logger.Warn("the record of the failover pair is damaged; the key counts as a pair", "path", p.PartnerPath)
 		own, _ := p.tip.FindNodeByKey(p.TransportKey.PublicKey())
-		p.record = &pairRecord{node: own.ID, height: p.tip.Height}
+		p.durable.pairRecord = &pairRecord{node: own.ID, height: p.tip.Height}
 		return nil
 	case err == nil:
-		p.record = new(pairRecord)
-		err = codec.Decode(payload, p.record)
+		p.durable.pairRecord = new(pairRecord)
+		err = codec.Decode(payload, p.durable.pairRecord)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", p.PartnerPath, err)
@@ -71,7 +90,9 @@ func (p *pairState) loadRecord() error {
 	return nil
 }
 
-func (p *pairState) hasRecord() bool { return p.record != nil && p.Peers.IsSelf(p.record.node) }
+func (p *pairState) hasRecord() bool {
+	return p.durable.pairRecord != nil && p.Peers.IsSelf(p.durable.pairRecord.node)
+}
 
 // isPaired reports whether the own key has a second host, as far as this one knows. A standby
 // of a release without pairRecord has only its mark.
@@ -103,8 +124,8 @@ func (p *pairState) advance() {
 	own := p.findOwnValidator()
 	isListed := len(own.Addresses) > 1
 	if isListed {
-		if p.listedHeight = p.tip.Height; p.record != nil && p.tip.Height >= p.record.height {
-			p.record = nil
+		if p.listedHeight = p.tip.Height; p.durable.pairRecord != nil && p.tip.Height >= p.durable.pairRecord.height {
+			p.replaceRecord(nil)
 			p.ctx.RunOrFail(loop.LaneDisk, p.deleteRecord, nil)
 		}
 	}
@@ -113,18 +134,39 @@ func (p *pairState) advance() {
 			p.waiver = nil
 		}
 		// A stopped standby's connection can outlast the removal of its address.
-		if !isListed && !p.hasRecord() && (p.listedHeight == 0 || other.Height > p.listedHeight) && other.HasStated {
+		if !isListed && (!p.hasRecord() || p.ending != nil) && (p.listedHeight == 0 || other.Height > p.listedHeight) && other.HasStated {
 			p.storeRecord(&pairRecord{node: own.Index, height: max(p.tip.Height, other.Height)})
 		}
 	}
+	p.advanceEnding()
+}
+
+// advanceEnding also compares the tip's slot with the start, because a late peer can deliver older blocks to an active process.
+func (p *pairState) advanceEnding() {
+	switch ending := p.ending; {
+	case ending == nil:
+	case p.Peers.Role() != peers.RoleActive:
+		ending.endHeight = 0
+	case ending.endHeight == 0:
+		ending.endHeight = p.tip.Height + pairEndBlockCount
+	case p.tip.Height >= ending.endHeight && p.ctx.Genesis.SlotEnd(p.tip.Slot).After(ending.startTime):
+		p.ctx.Logger.Info("the failover pair has ended", "height", p.tip.Height)
+		p.replaceRecord(nil)
+	}
+}
+
+// replaceRecord stores record, which can be nil, with the watermarks.
+func (p *pairState) replaceRecord(record *pairRecord) {
+	p.durable.pairRecord, p.ending = record, nil
+	p.durable.storeAndSign(signer.Request{}, nil)
 }
 
 func (p *pairState) storeRecord(record *pairRecord) {
 	p.ctx.Logger.Warn("another host runs this node's key, and the ledger lists no second address; "+
 		"mass restarts need both hosts until the pair is ended", "path", p.PartnerPath)
 	payload := codec.Encode(record)
-	p.record = record
 	p.ctx.RunOrFail(loop.LaneDisk, func() error { return recordlog.WriteFile(p.FS, p.PartnerPath, pairRecordFormat, payload) }, nil)
+	p.replaceRecord(record) // After the file, whose absence would otherwise ask for the end of the pair.
 }
 
 func (p *pairState) deleteRecord() error {

@@ -244,21 +244,66 @@ func TestDeletionOfItsRecordEndsAnUnlistedPair(t *testing.T) {
 	s := startScript(t, Config{})
 	primary, standby := s.Hosts[0], s.startStandbys(0)[0]
 	standby.Kill()
-	primary.Kill()
-	disk, directory := primary.locateData()
-	testnet.Must(0, disk.Remove(disk.PathJoin(directory, replica.PartnerFile)))
-	primary.Start()
+	deletePairRecord(primary)
+	s.WaitForRole(peers.RoleActive, primary)
 	s.WaitForBlocks(2, primary)
+	s.RunFor(ReactionTime)
 	s.requireMassRestartWithout(standby)
 }
 
-// A standby of a release without the record of a pair has only its mark.
+// deletePairRecord restarts h without the file that the operator deletes to end a pair.
+func deletePairRecord(h *Host) {
+	h.Kill()
+	disk, directory := h.locateData()
+	testnet.Must(0, disk.Remove(disk.PathJoin(directory, replica.PartnerFile)))
+	h.Start()
+}
+
+// The standby finalizes with 52%, which is then restored. Validator 3 returns last, with blocks from before the takeover.
+func TestDeletionOfItsRecordEndsNoPairDuringAWait(t *testing.T) {
+	t.Parallel()
+	for _, oldBlockCount := range []uint64{0, 3} {
+		s := NewScript(t, Config{Stakes: []uint64{26, 26, 18, 30}, Trace: getTrace()})
+		primary, standby := s.Hosts[2], s.startStandbys(2)[0]
+		restores := []func(){planHomeRestore(s.Hosts[0]), planHomeRestore(s.Hosts[1])}
+		standby.Pause()
+		primary.Kill()
+		s.WaitForBlocks(oldBlockCount, s.Hosts[3])
+		s.Hosts[3].Kill()
+		standby.Resume()
+		s.WaitForBlocks(3, s.Hosts[:2]...)
+		applyToHosts([]*Host{standby, s.Hosts[0], s.Hosts[1]}, (*Host).Kill)
+		for _, restore := range restores {
+			restore()
+		}
+		s.allowRequiredWaits()
+		deletePairRecord(primary)
+		s.WaitForRole(peers.RoleActive, primary)
+		s.Hosts[3].Start()
+		s.requireNoBlockAt(s.Hosts[3], 12)
+		s.restartAndRecover(primary)
+		s.requireNoBlockAt(s.Hosts[3], 12)
+	}
+}
+
+func TestReturnOfThePartnerRestoresADeletedRecord(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.startStandbys(0)[0]
+	deletePairRecord(primary)
+	s.RunFor(Slot)
+	standby.Kill()
+	s.WaitForBlocks(4, primary)
+	rebootHosts(s.Hosts[:3])
+	s.requireNoPermitFor(8 * Slot)
+}
+
+// The standby has only its mark, like one of a release without the record of a pair: its address was removed while it was cut off from its primary.
 func TestMarkedStandbyWithoutARecordNeedsItsPartner(t *testing.T) {
 	s := startScript(t, Config{})
-	standby := s.startStandbys(0)[0]
+	standby := s.registerPairs(0)[0]
+	s.Cut([]*Host{standby}, s.Hosts[:1])
+	s.removeSecondAddress(0)
 	applyToHosts(s.Hosts, (*Host).Kill)
-	disk, directory := standby.locateData()
-	testnet.Must(0, disk.Remove(disk.PathJoin(directory, replica.PartnerFile)))
 	rebootHosts(s.Hosts[2:4])
 	s.Hosts[1].Start()
 	standby.Start()
