@@ -271,7 +271,8 @@ func (c *Cluster) checkForkOutcome(timeout time.Duration) {
 func (s *scenario) waitsPermanently() bool {
 	const reactionTime = 2*Slot + tickInterval
 	m := &s.liveness
-	return s.mode == ModeWithin && m.isWaitingFor(confirmationDelay+reactionTime) && m.clock >= m.confirmedAt+reactionTime
+	return s.mode == ModeWithin && m.isWaitingFor(confirmationDelay+reactionTime) && m.clock >= m.confirmedAt+reactionTime &&
+		s.Elapsed() >= s.faultsEndAt+finalityDeadline // A host that starts at the end of the faults may end the wait.
 }
 
 // checkPermanentWait requires that no permit would be possible even if every correct key without a rollback
