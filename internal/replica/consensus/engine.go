@@ -414,7 +414,7 @@ func (e *Engine) enterProvenView() {
 		keep = append(keep, permitted.Header.Hash())
 	}
 	e.Chain.Prune(view-min(view, retainedViewCount), keep...)
-	e.exchange = partnerExchange{}
+	e.exchange, e.slowSigners = partnerExchange{}, slowSignerCheck{}
 	e.pacemaker.EnterView(now, e.turn)
 	e.voter.EnterView(e.buildVoterInput(), e.turn.IsInViewWindow)
 	e.durable.enterView()

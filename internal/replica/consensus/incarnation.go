@@ -58,7 +58,7 @@ type incarnation struct {
 
 func newIncarnation(shared *core, durable *durableState) *incarnation {
 	i := &incarnation{core: shared, durable: durable, roster: fencing.NewRoster(fencing.NewConnections(shared.Peers))}
-	i.pair = &pairState{core: shared, roster: i.roster}
+	i.pair = &pairState{core: shared, durable: durable, roster: i.roster}
 	i.notice.StartTime = uint64(shared.ctx.Now().UnixNano())
 	shared.Peers.Pairs.SetListener(i)
 	return i
@@ -358,7 +358,9 @@ func (i *incarnation) compareInstances(self fencing.Process, provenHeight uint64
 	if len(others) == 0 || (hasQuorum && i.catchUp.IsDone && provenHeight <= i.status.GetHeight()+values.MaxLagBlocks) {
 		i.ableAt = now
 	}
-	i.notice.IsImpaired = now-i.ableAt > values.ImpairmentDelay || i.durable.isHung()
+	// If no permit can register another instance, a slow disk is the only way to finality.
+	isHung := i.durable.isHung() && (!i.IsRegistered() || !i.isValidator() || i.estimateCensus().CanReplace(self.Peer.Node))
+	i.notice.IsImpaired = now-i.ableAt > values.ImpairmentDelay || isHung
 	decision := fencing.Decide(self, others, i.getEntry(self.Peer.Node), hasQuorum)
 	if decision.MarksStandby && i.catchUp.IsDone && !i.signerState.IsMarkedStandby && i.changeCount == 0 {
 		i.changeIdentity(func(fence *signer.Fence) { fence.MarksStandby = true })

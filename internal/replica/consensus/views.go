@@ -6,7 +6,6 @@ import (
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/blockstream/pipeline"
 	"marlowe.example/marrow/internal/replica/chain"
-	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/pacemaker"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/consensus/safety"
@@ -80,25 +79,6 @@ func (e *Engine) advancePacemaker() {
 	}
 }
 
-// slowSignerCheck caches the result of needsSlowSigner for one census and one view.
-type slowSignerCheck struct {
-	census   *fencing.Census
-	view     types.View
-	isNeeded bool
-}
-
-// needsSlowSigner returns pacemaker.Input.NeedsSlowSigner. Without candidates, any quorum that times out completes a permit.
-func (e *Engine) needsSlowSigner(proposal *protocol.Proposal) bool {
-	if !e.isFenced() || e.status.Content().CountFailedViews() == 0 || !e.incarnation.getCensus().HasCandidates() {
-		return false
-	}
-	if census := e.incarnation.estimateCensus(); census != e.slowSigners.census || proposal.View != e.slowSigners.view {
-		isNeeded := census.NeedsAnyOf(e.Peers.Detector.ListSlowSigners()) && census.CanCompleteProposal(proposal.Kind, proposal.Candidates)
-		e.slowSigners = slowSignerCheck{census, proposal.View, isNeeded}
-	}
-	return e.slowSigners.isNeeded
-}
-
 // followsTimeouts reports whether the previous view has ended with a timeout certificate.
 func (c *core) followsTimeouts() bool {
 	timedOut := c.status.Content().TimedOut
@@ -124,6 +104,7 @@ func (e *Engine) countPendingCertificates() int {
 func (e *Engine) sendTimeout(actions *pacemaker.Actions) {
 	timeout := &protocol.Timeout{Share: *actions.Share, Status: *e.status.Content()}
 	payload := codec.Encode(timeout)
+	e.announceFailedView(payload)
 	for _, node := range actions.Recipients {
 		if e.Peers.IsSelf(node) {
 			e.countTimeout(node, timeout)
@@ -151,6 +132,10 @@ func (e *Engine) countTimeout(node types.NodeID, timeout *protocol.Timeout) {
 	view := timeout.Status.GetView()
 	if view != e.turn.View || !e.Peers.Role().CanVote() || e.ctx.IsBlocked(node) {
 		return
+	}
+	if node == e.turn.Leader && e.slowSigners.isAwaited {
+		e.slowSigners.hasLeaderTimedOut = true
+		e.trigger.RunSoon()
 	}
 	e.collection.addTimeout(node, &timeout.Share)
 }

@@ -1,19 +1,13 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"marlowe.example/marrow/internal/testing/knownissue"
-)
-
-// The primary is the only registered signer. Its queued writes make it impaired, so peers prefer its standby.
+// The primary is the only registered signer. Its writes queue for so long that it would yield to its standby, which no permit can register.
 func TestMassRestartUsesAPrimaryWithASlowStore(t *testing.T) {
-	knownissue.ExpectFailure(t, "A pair's slow primary can hold up a mass restart.", "no finality within", func(t *testing.T) {
-		s := NewScript(t, Config{})
-		s.allowRequiredWaits()
-		s.registerPairs(0)
-		s.Hosts[0].getStore().Delay = Slot
-		rebootHosts(s.Hosts[1:4])
-		s.requireFinalityWithin(2 * finalityDeadline) // That suffices without the standby.
-	})
+	s := NewScript(t, Config{})
+	s.allowRequiredWaits()
+	s.registerPairs(0)
+	s.Hosts[0].getStore().Delay = Slot
+	rebootHosts(s.Hosts[1:4])
+	s.requireFinalityWithin(2 * finalityDeadline) // That suffices without the standby.
 }

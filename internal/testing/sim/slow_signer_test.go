@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/replica/wire"
-	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -43,9 +42,7 @@ func TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner(t *testing.T) {
 	}).requireFinalityWithin(finalityTarget)
 }
 
-// The others cannot tell a lost proposal from a refusal, or from a slow approval.
+// Only the leader can tell a lost proposal or a refusal from a slow approval.
 func TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner(t *testing.T) {
-	knownissue.ExpectFailure(t, "A slow validator can prolong a failed view.", "no finality within", func(t *testing.T) {
-		failViewBesideSlowSigner(t, func(*Host) bool { return true }).requireFinalityWithin(finalityTarget)
-	})
+	failViewBesideSlowSigner(t, func(*Host) bool { return true }).requireFinalityWithin(finalityTarget)
 }

@@ -10,9 +10,9 @@ func (c *Census) NeedsAnyOf(validators types.Bitmap) bool {
 	return c.CanCompleteAny() && !c.excludeValidators(validators, types.Bitmap{}).CanCompleteAny()
 }
 
-// CanCompleteProposal reports whether a proposal with kind and list can still get a permit.
+// CanCompleteProposal reports whether a proposal with kind and list can still get a permit without the validators in silent.
 // A candidate or a partner that has replaced its incarnation since is not in list.
-func (c *Census) CanCompleteProposal(kind types.PermitKind, list protocol.CandidateList) bool {
+func (c *Census) CanCompleteProposal(kind types.PermitKind, list protocol.CandidateList, silent types.Bitmap) bool {
 	isListed := make(map[types.IncarnationID]bool, len(list))
 	for _, id := range list {
 		isListed[id] = true
@@ -27,8 +27,17 @@ func (c *Census) CanCompleteProposal(kind types.PermitKind, list protocol.Candid
 			unlisted.Add(key.node)
 		}
 	}
-	reduced := c.excludeValidators(unlisted, halfPairs)
+	reduced := c.excludeValidators(unlisted.Union(silent), halfPairs)
 	return reduced.CanComplete(kind) || (kind == types.PermitMassRestart && reduced.CanComplete(types.PermitMajority))
+}
+
+// CanReplace reports whether a majority permit is possible if a candidate signs for the registered validator node.
+// A mass restart replaces no host of a pair, because it needs both.
+func (c *Census) CanReplace(node types.NodeID) bool {
+	validators := types.NewBitmap(node)
+	reduced := c.excludeValidators(validators, types.Bitmap{})
+	reduced.candidateStake += c.thresholds.Set.SumStake(validators)
+	return reduced.CanComplete(types.PermitMajority)
 }
 
 // excludeValidators returns a copy whose stakes lack validators, and in which halfPairs also lack their partners.

@@ -40,7 +40,7 @@ func TestProposalNeedsThePresentIncarnationsOfItsSigners(t *testing.T) {
 		"without a partner":       {types.PermitMassRestart, protocol.CandidateList{paired, single}, false},
 		"majority":                {types.PermitMajority, census.List, false},
 	} {
-		if census.CanCompleteProposal(test.kind, test.list) != test.expected {
+		if census.CanCompleteProposal(test.kind, test.list, nil) != test.expected {
 			t.Errorf("%s: CanCompleteProposal is %t", name, !test.expected)
 		}
 	}
