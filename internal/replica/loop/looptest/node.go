@@ -159,3 +159,8 @@ func (n *Node) IsSparse() bool { return false }
 
 // RequestAll reports that no dial is in progress.
 func (n *Node) RequestAll() (isDialing bool) { return false }
+
+// MeasureLinkQueueing finds none after a round trip, because links have no capacity limit.
+func (n *Node) MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration)) {
+	n.Context.After(2*n.network.Latency+maxQueueing, func() { done(0) })
+}

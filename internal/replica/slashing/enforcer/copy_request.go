@@ -56,9 +56,10 @@ func newCopyHeader(signers types.Bitmap) types.Aggregate {
 
 func isCopyHeader(votes *types.Aggregate) bool { return votes.Link == types.Link{} }
 
-// sendCopyRequests sends votes in consecutive requests. It calls done once, with nil if peer has acknowledged all.
-func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, done func(error)) {
-	count := min(len(votes), maxVotesPerCopyRequest)
+// sendCopyRequests sends votes in consecutive requests, the first with up to maxCount. It calls done once, with nil if
+// peer has acknowledged all.
+func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes []types.Aggregate, maxCount int, done func(error)) {
+	count, sentAt := min(len(votes), maxCount, maxVotesPerCopyRequest), e.ctx.Elapsed()
 	request := voteCheckRequest(
 		slices.Concat([]types.Aggregate{newCopyHeader(signers)}, votes[:count]),
 	)
@@ -69,10 +70,13 @@ func (e *Enforcer) sendCopyRequests(peer wire.Peer, signers types.Bitmap, votes 
 		&request,
 		replicationTimeoutSlots*e.ctx.Slot,
 		func(_ *voteCheckResponse, err error) {
-			if err == nil && count < len(votes) {
-				e.sendCopyRequests(peer, signers, votes[count:], done)
-			} else {
+			switch {
+			case err != nil || count == len(votes):
 				done(err)
+			case e.isAnswerLate(sentAt):
+				e.sendCopyRequests(peer, signers, votes[count:], max(count/2, minVotesPerRequest), done)
+			default:
+				e.sendCopyRequests(peer, signers, votes[count:], 2*count, done)
 			}
 		},
 	)

@@ -46,11 +46,12 @@ type Peers interface {
 	// RequestAll has the node dial all others, and reports whether any dial may still be in progress.
 	RequestAll() (isDialing bool)
 	IsSparse() bool
+	MeasureLinkQueueing(maxQueueing time.Duration, done func(queueing time.Duration))
 }
 
 // NewPeers returns the components of table that implement Peers.
 func NewPeers(table *peers.Table) Peers {
-	return peerTable{table, table.Claims, table.Detector, table.Dials}
+	return peerTable{table, table.Claims, table.Detector, table.Dials, table.Timing}
 }
 
 type peerTable struct {
@@ -58,6 +59,7 @@ type peerTable struct {
 	*peers.Claims
 	*peers.Detector
 	*peers.Dials
+	*peers.Timing
 }
 
 func (t peerTable) IsActive() bool { return t.Role() == peers.RoleActive }

@@ -187,7 +187,7 @@ func (c *replication) sendCopies(recipients []wire.Peer) {
 		for _, payload := range payloads {
 			c.ctx.Send(peer, wire.KindEvidence, payload)
 		}
-		c.sendCopyRequests(peer, signers, c.votes, func(err error) {
+		c.sendCopyRequests(peer, signers, c.votes, computeInitialVoteCount(len(recipients)), func(err error) {
 			if c.waitingCount--; err == nil {
 				c.holders.Add(peer.Node)
 			}

@@ -38,9 +38,19 @@ type strayRelay struct {
 	recorded knownVotes
 }
 
+// listForwardedVotes returns as many pending votes as a block records, or the oldest of each key if those are more.
+// All nodes send them to the same two leaders in each view, so a flood must not make them longer.
+func (e *Enforcer) listForwardedVotes() []types.Aggregate {
+	var keys types.Bitmap
+	for index := range e.pending.StrayVotes {
+		keys.Add(voteindex.GetFirstSigner(&e.pending.StrayVotes[index]))
+	}
+	return e.pending.StrayVotes[:min(len(e.pending.StrayVotes), max(keys.Count(), types.MaxStrayVotesPerBlock))]
+}
+
 func (e *Enforcer) forwardStrayVotes() {
 	var message strayMessage
-	for _, votes := range e.pending.StrayVotes {
+	for _, votes := range e.listForwardedVotes() {
 		if !e.forwarded[votes.Signature] && e.needsRecording(e.registry, &votes) {
 			e.forwarded[votes.Signature] = true
 			message = append(message, votes)
@@ -54,18 +64,16 @@ func (e *Enforcer) forwardStrayVotes() {
 // spreadStrayVotes runs once per slot on a detached node. Its peers forward the votes to the leaders. One
 // of them compares all overdue votes again, because this node does not see those that blocks record.
 func (e *Enforcer) spreadStrayVotes() {
-	e.sendVoteChecks(math.MaxUint64)
-	if len(e.pending.StrayVotes)+len(e.voteChecks.overdue) == 0 {
-		return
-	}
-	message := strayMessage(e.pending.StrayVotes)
-	for index, peer := range e.peers.SampleLive(strayFanOut) {
-		e.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&message))
-		if cursor := e.voteChecks.cursors[peer]; index == 0 && cursor != nil && !cursor.isWaiting {
-			cursor.acknowledgedSequence = 0
-			e.sendVoteCheck(peer, cursor)
+	if len(e.pending.StrayVotes)+len(e.voteChecks.overdue) > 0 {
+		message := strayMessage(e.pending.StrayVotes)
+		for index, peer := range e.peers.SampleLive(strayFanOut) {
+			e.ctx.Send(peer, wire.KindStrayVotes, codec.Encode(&message))
+			if cursor := e.voteChecks.cursors[peer]; index == 0 && cursor != nil && !cursor.isWaiting {
+				cursor.acknowledgedSequence = 0
+			}
 		}
 	}
+	e.sendVoteChecks(math.MaxUint64)
 }
 
 // needsRecording reports whether votes, in a child of parent, can still lead to

@@ -65,6 +65,8 @@ type overdueVotes struct {
 type checkCursor struct {
 	acknowledgedSequence uint64
 	isWaiting            bool
+	// allowedCount further votes may be sent to the instance before the next block.
+	allowedCount int
 }
 
 // voteChecks holds the node's stray votes until a block records them.
@@ -142,40 +144,63 @@ func (e *Enforcer) sendVoteChecks(height uint64) {
 	if len(c.overdue)+c.unsent.Len() == 0 {
 		return
 	}
-	connected := e.peers.ListConnected()
-	for remainingCount := maxSentVotesPerBlock / max(len(connected), 1); remainingCount > 0 && c.unsent.Len() > 0; {
-		if _, votes := c.unsent.Pop(); e.needsVoteCheck(&votes) {
-			c.lastSequence++
-			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence, e.registry.Height, e.ctx.Elapsed()})
-			remainingCount--
-		} else {
-			e.endVoteCheck(votes.logged)
-		}
-	}
-	c.pauseAt = e.ctx.Elapsed() + e.ctx.Slot
-	previous := c.cursors
-	c.cursors = make(map[wire.Peer]*checkCursor, len(connected))
+	connected, previous := slices.Clone(e.peers.ListConnected()), c.cursors
+	c.cursors, c.pauseAt = make(map[wire.Peer]*checkCursor, len(connected)), e.ctx.Elapsed()+e.ctx.Slot
 	for _, peer := range connected {
 		if c.cursors[peer] = previous[peer]; previous[peer] == nil {
 			c.cursors[peer] = new(checkCursor)
 		}
-		e.sendVoteCheck(peer, c.cursors[peer])
+		c.cursors[peer].allowedCount = 0
 	}
+	e.allowVoteChecks(connected, computeInitialVoteCount(len(connected)), maxSentVotesPerBlock/max(len(connected), 1))
+}
+
+// allowVoteChecks sends each of connected up to stepCount of the remainingCount votes of this block, and then twice
+// as many if the link has carried them. It takes no more from unsent, because only there do their senders take turns.
+func (e *Enforcer) allowVoteChecks(connected []wire.Peer, stepCount, remainingCount int) {
+	c, pauseAt := &e.voteChecks, e.voteChecks.pauseAt
+	stepCount = min(stepCount, remainingCount)
+	for takenCount := 0; takenCount < stepCount && c.unsent.Len() > 0; {
+		if _, votes := c.unsent.Pop(); e.needsVoteCheck(&votes) {
+			c.lastSequence++
+			c.overdue = append(c.overdue, overdueVotes{votes, c.lastSequence, e.registry.Height, e.ctx.Elapsed()})
+			takenCount++
+		} else {
+			e.endVoteCheck(votes.logged)
+		}
+	}
+	hasBacklog := c.unsent.Len() > 0
+	for _, peer := range connected {
+		cursor := c.cursors[peer]
+		cursor.allowedCount += stepCount
+		hasBacklog = hasBacklog || len(c.listUnacknowledged(cursor)) > cursor.allowedCount
+		e.sendVoteCheck(peer, cursor)
+	}
+	if hasBacklog && stepCount < remainingCount {
+		e.callIfLinkDrains(func() {
+			if c.pauseAt == pauseAt && e.ctx.Elapsed() < pauseAt {
+				e.allowVoteChecks(connected, 2*stepCount, remainingCount-stepCount)
+			}
+		})
+	}
+}
+
+func (c *voteChecks) listUnacknowledged(cursor *checkCursor) []overdueVotes {
+	return c.overdue[sort.Search(len(c.overdue), func(index int) bool { return c.overdue[index].sequence > cursor.acknowledgedSequence }):]
 }
 
 // sendVoteCheck sends the next overdue votes that peer has not acknowledged.
 func (e *Enforcer) sendVoteCheck(peer wire.Peer, cursor *checkCursor) {
-	overdue := e.voteChecks.overdue
-	overdue = overdue[sort.Search(len(overdue), func(index int) bool { return overdue[index].sequence > cursor.acknowledgedSequence }):]
-	if cursor.isWaiting || len(overdue) == 0 || e.ctx.Elapsed() >= e.voteChecks.pauseAt {
+	overdue := e.voteChecks.listUnacknowledged(cursor)
+	if cursor.isWaiting || len(overdue) == 0 || cursor.allowedCount == 0 || e.ctx.Elapsed() >= e.voteChecks.pauseAt {
 		return
 	}
-	request := make(voteCheckRequest, min(len(overdue), maxVotesPerCheck))
+	request := make(voteCheckRequest, min(len(overdue), cursor.allowedCount, maxVotesPerCheck))
 	for index := range request {
 		request[index] = overdue[index].Aggregate
 	}
 	lastSequence := overdue[len(request)-1].sequence
-	cursor.isWaiting = true
+	cursor.isWaiting, cursor.allowedCount = true, cursor.allowedCount-len(request)
 	loop.Call(e.ctx, peer, wire.KindVoteCheckRequest, &request, voteCheckTimeoutSlots*e.ctx.Slot, func(_ *voteCheckResponse, err error) {
 		if cursor.isWaiting = false; err == nil {
 			cursor.acknowledgedSequence = lastSequence
