@@ -155,3 +155,35 @@ func TestOnlyOneInstanceOfAFailoverPairAttests(t *testing.T) {
 	}
 	s.WaitForRole(peers.RoleStandby, standby)
 }
+
+// Validator 3 holds most of the stake, and has pruned its lists of IDs but not yet its tables. The check must
+// require a copy exactly while an archive node survives.
+func TestErasedArchiveNodeNeedsIDsOnlyWhileAPeerCanListThem(t *testing.T) {
+	t.Parallel()
+	for _, losesAll := range []bool{false, true} {
+		s := NewScript(t, Config{
+			Stakes: []uint64{1000, 1000, 1000, 9000}, ArchiveNodeCount: 3, SnapshotIntervalBlocks: 1,
+			SelectStorage: func(int) Storage { return Storage{Retention: 12 * Slot} },
+		})
+		s.SubmitTransfer()
+		s.WaitForAll(s.Hosts[3:], "pruning", func(h *Host) bool {
+			return h.hasPrunedIDList(1) && h.process.index.Coverage().MissingIDHeight == 0
+		})
+		if losesAll {
+			applyToHosts(s.Hosts[1:3], (*Host).Kill)
+		}
+		erased := s.Hosts[0]
+		erased.Restore(Backup{})
+		erased.Start()
+		s.WaitWithin(stepTimeout, "backfill", func() bool {
+			return erased.HasRole(peers.RoleActive) && erased.process.index.Coverage().MissingIDHeight <= s.Hosts[3].Replica().Store.PrunedHeight()
+		})
+		if losesAll && erased.lacksAvailableIDs() {
+			t.Errorf("the check requires IDs that no peer can list%v", (*hostSummary)(s.Cluster))
+		}
+		s.CheckConvergence()
+		if lacksIDs := erased.process.index.Coverage().MissingIDHeight > 0; lacksIDs != losesAll {
+			t.Errorf("all archive nodes were lost: %t; %v lacks IDs: %t", losesAll, erased, lacksIDs)
+		}
+	}
+}

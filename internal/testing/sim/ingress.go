@@ -290,12 +290,29 @@ func (h *Host) lacksAvailableIDs() bool {
 		}
 	}
 	registry := c.Registry()
-	archiveNodes := types.NewBitmap(registry.ListArchiveNodeIDs()...)
-	keepsOnlyOwnIDs := registry.Rules().HasArchiveNodes && !h.storage.PrunesUnattested && !archiveNodes.Has(h.Node)
-	if keepsOnlyOwnIDs && sources.Intersect(types.NewBitmap(registry.ListActingArchiveNodes()...)).Count() < registry.GetArchiveMajority() {
+	if h.keepsOnlyOwnIDs() && sources.Intersect(types.NewBitmap(registry.ListActingArchiveNodes()...)).Count() < registry.GetArchiveMajority() {
 		return false
 	}
+	// A validator can still find IDs in its tables after it has pruned their lists, which are what a copy reads.
+	height := h.process.index.Coverage().MissingIDHeight
+	for _, other := range c.listHosts(func(other *Host) bool { return !h.keepsOnlyOwnIDs() && other.IsRunning() && other.hasPrunedIDList(height) }) {
+		sources = sources.Subtract(types.NewBitmap(other.Node))
+	}
 	return 3*registry.Set.SumStake(sources.Intersect(registry.Set.Indexes())) >= registry.Set.TotalStake()
+}
+
+// hasPrunedIDList reports whether the host keeps only its member's IDs, and can no longer list those of the block at height.
+func (h *Host) hasPrunedIDList(height uint64) bool {
+	if !h.keepsOnlyOwnIDs() || height > h.Replica().Store.PrunedHeight() {
+		return false
+	}
+	_, err := h.process.index.ReadIDPage(historyindex.IDPageRequest{Start: historyindex.Position{Height: height}, LastHeight: height})
+	return err != nil
+}
+
+func (h *Host) keepsOnlyOwnIDs() bool {
+	registry := h.cluster.Registry()
+	return registry.Rules().HasArchiveNodes && !h.storage.PrunesUnattested && !slices.Contains(registry.ListArchiveNodeIDs(), h.Node)
 }
 
 // lacksArchivableBlock reports whether the archive lacks a block that the host has pruned, and
