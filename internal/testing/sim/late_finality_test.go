@@ -7,6 +7,7 @@ import (
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/ledger"
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
@@ -70,6 +71,19 @@ func TestUnstatedHeightDoesNotDelayARebootedNetwork(t *testing.T) {
 	for range 8 {
 		rebootHosts(s.Hosts)
 		s.requireFinalityWithin(finalityTarget)
+	}
+}
+
+// The same with digest stores on tmpfs, so that each reboot needs one confirmation.
+func TestUnstatedHeightDoesNotDelayARebootedNetworkOnTmpfs(t *testing.T) {
+	s := startScript(t, Config{Byzantine: types.NewBitmap(0)})
+	s.Drop(func(m *Message) bool { return m.From.isByzantine() && m.Kind == wire.KindPresence })
+	for range 8 {
+		rebootedAt := s.Elapsed()
+		rebootHosts(s.Hosts)
+		s.confirmDisks(s.Hosts[1])
+		s.requireFinalityWithin(finalityTarget - (s.Elapsed() - rebootedAt))
+		s.WaitForRole(peers.RoleActive, s.Hosts[1:]...)
 	}
 }
 
