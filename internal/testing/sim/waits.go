@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 const (
@@ -79,13 +80,9 @@ func (c *Cluster) checkNormalService() {
 	if len(c.config.Byzantine) > 0 {
 		deadline += finalityTarget
 	}
-	isIdle := func() bool {
-		// Before the faults have ended, a stopped keeper may still return.
-		c.timedTransfers = slices.DeleteFunc(c.timedTransfers, func(t timedTransfer) bool {
-			return c.hasLostKeepers(t.getMember())
-		})
-		return len(c.timedTransfers) == 0
-	}
+	// A transfer without keepers keeps its deadline, in case one returns.
+	hasKeepers := func(t timedTransfer) bool { return !c.hasLostKeepers(t.getMember()) }
+	isIdle := func() bool { return !slices.ContainsFunc(c.timedTransfers, hasKeepers) }
 	c.RunUntil(convergenceTimeout, isIdle)
 	// A host's quota counts the earlier transactions until it has their block.
 	height := c.Height()
@@ -100,6 +97,22 @@ func (c *Cluster) checkNormalService() {
 	// checkWaits has no deadline for a host that never connects to a quorum again.
 	if !c.RunUntil(convergenceTimeout, isIdle) {
 		c.reportViolation(PropertyWait, "a transfer still waits at %v after %v without faults%v",
-			c.timedTransfers[0].process.host, convergenceTimeout, (*hostSummary)(c))
+			c.timedTransfers[slices.IndexFunc(c.timedTransfers, hasKeepers)].process.host, convergenceTimeout, (*hostSummary)(c))
+	}
+	c.checkPoolsDrain()
+}
+
+// checkPoolsDrain covers the transfers that checkWaits drops, as expired or outdated. While all members
+// have keepers, each pool must settle or refuse all that it has accepted.
+func (c *Cluster) checkPoolsDrain() {
+	for index := range c.MemberKeys {
+		if c.hasLostKeepers(testnet.FormatMemberName(index)) {
+			return
+		}
+	}
+	isPending := func(h *Host) bool { return h.isCorrect() && h.HasRole(peers.RoleActive) && h.Replica().Pool.Len() > 0 }
+	if !c.RunUntil(convergenceTimeout, func() bool { return !slices.ContainsFunc(c.Hosts, isPending) }) {
+		c.reportViolation(PropertyWait, "%v have neither settled nor refused a transaction after %v without faults%v",
+			c.listHosts(isPending), convergenceTimeout, (*hostSummary)(c))
 	}
 }
