@@ -223,6 +223,23 @@ func TestEarlyTimeoutsExemptEveryFourthViewOnceTheBudgetIsSpent(t *testing.T) {
 	}
 }
 
+// Wrong verdicts on all leaders must leave one of them its full limits, wherever the first verdict falls.
+func TestOptionalViewChangesBetweenTwoBlocksAreLimited(t *testing.T) {
+	const maxConsecutiveCount, viewCount = 8, 64
+	for firstView := types.View(100); firstView < 116; firstView++ {
+		s, consecutiveCount := newScript(t), 0
+		for view := firstView; view < firstView+viewCount; view++ {
+			s.enterView(view)
+			s.history.scale, s.health[s.view.Leader] = s.tuning.MaxScale, peers.Slow
+			if !s.Advance(Input{Now: s.now}).Sign {
+				consecutiveCount = 0
+			} else if consecutiveCount++; consecutiveCount > maxConsecutiveCount {
+				t.Fatalf("%d views up to %d have ended early, expected at most %d", consecutiveCount, view, maxConsecutiveCount)
+			}
+		}
+	}
+}
+
 func TestOnlyALeaderThatAnswersProbesIsBlamedForItsView(t *testing.T) {
 	s := newScript(t)
 	s.expectTimeoutAfter(slot / 4)
