@@ -72,6 +72,17 @@ Seeds now send secondary IDs, and check that exactly the settled transfers use t
 | b570dc26 | 1068458 | 4 slots | Version 4; open | Beside a flood, its recovery needed a validator that was six blocks behind. |
 | b570dc26 | 1064428 | Catching up | The system; open | The pending registration of a second host's ended incarnation replaced the primary for the second time. The primary then waited its 16 blocks, with that host as its standby. The key had no registered process for 34 s, while the others finalized. |
 
+The eleven seeds that this table calls open have since been traced:
+
+| Seeds | Result |
+| --- | --- |
+| 1039741, 1045941, 1061149, 1061916, 1068458 | Fixed: [vote checks filled narrow links](vote-checks-filled-narrow-links.md). |
+| 1011862, 1014024 | Fixed: a short halt no longer raises the limits. |
+| 1045439 | Fixed: [a late relayed notice](late-relayed-notice.md). |
+| 1064428 | Fixed: [a replaced primary's delay](displaced-primary-beside-its-standby.md). |
+| 1053117 | [The check was wrong](restored-simulator-checks.md#the-erased-archive-node-of-seed-1053117). |
+| 1057517 | Open: the documented view that withheld batches can cost. `TestWindowOfPaddedBatchesCostsNoView` is the expected failure of that limit. |
+
 ## Seeds that ran
 
 | Commit | Seeds between | Ran | Failed |

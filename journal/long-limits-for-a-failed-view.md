@@ -6,9 +6,10 @@
 
 **Fix.** They now apply only while the proposal's kind can be completed by the incarnations that it lists. Of 13 seeds that fail at 7954be2e, 9 pass with this change.
 
-**Remainder.** In 1273, 1401, 100103 and 120726 a needed validator did not approve, for example because it had refused the proposal's source. Its peers cannot tell that from a slow approval.
-They do not all get its timeout, and a validator also signs after one. A fix needs a refusal that reaches every validator, or limits that follow the slow validator's reported delay.
+**Second fix.** In 1273, 1401, 100103 and 120726 a needed validator did not approve, for example because it had refused the proposal's source. Only the leader can tell that from a slow approval.
+A slot after its proposal, it leaves out the validators that have neither approved nor reported being slow. If no permit is then possible, its ordinary limits apply, and it sends its timeout to all.
+That ends their longer limits. A faulty leader gains nothing, since it can fail its view anyway. It needs no new message, so nodes of 6412435f just count the timeout.
 
-**Cost.** One pass over the candidate list per census, only while every permit needs a slow validator.
+**Cost.** One pass over the candidate list per census, only while every permit needs a slow validator, and one broadcast in such a failed view.
 
-**Tests.** `TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner` and `TestProposalNeedsThePresentIncarnationsOfItsSigners`. `TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner` is an expected failure.
+**Tests.** `TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner` and `TestProposalNeedsThePresentIncarnationsOfItsSigners`. `TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner` covers the second fix.

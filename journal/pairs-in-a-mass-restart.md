@@ -27,4 +27,4 @@
 `TestRandomFailovers` draws the faults together. [failover-seeds.md](failover-seeds.md) has its results, and the cost in availability.
 
 **Limits.** Hosts that reach each other only through relays count as half a pair. A single host with two addresses does too. A leader of 6412435f lists no partner, so its mass restarts fail if they need an upgraded pair.
-If the only registered signer is a pair's primary whose store takes 2 s per call, it counts as hung, and alternates with its standby. The mass restart then waits until that store is repaired.
+A primary with a slow store [used to hold one up](slow-primary-yielded-in-a-mass-restart.md).

@@ -12,7 +12,9 @@
 - A node on a third branch that left earlier keeps its own report, whose disputed height is lower.
 
 **Limits.** A node that lacks the report's era answers `not_ready`, and does not keep the report. A report from an era that only another branch has is refused; one between that branch and the node's own halts it.
-A peer of 6412435f cannot decode a notice with a report. It disconnects the sender and keeps settling, so the changelog says which node to choose.
+A peer of 6412435f cannot decode a notice with a report. It disconnected the sender and kept settling. The sender now asks each peer for its hashes at the two branches,
+and first sends the branch that the peer contradicts, as a plain notice. Sending the branches in turn failed: a peer pauses after a branch that it shares, and so kept dropping the other.
+A node of 6412435f that is itself below the fork halts only once it has a disputed block. `TestReportShownToALaggingNodeHaltsPeersThatReadNoReport` covers this.
 
 **Cost.** One report at a time is verified, on the lane of unsolicited votes.
 

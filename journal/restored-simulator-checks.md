@@ -1,0 +1,25 @@
+# Checks of the simulator that had been weakened
+
+**Found by** a review of the tests' history. Each check is restored in a commit of its own.
+
+| Check | Now | What it showed |
+| --- | --- | --- |
+| The links of sparse runs | 2 and 10 Mbit/s again, not four times that | 4 of 250 seeds failed, all by [one cause](vote-checks-filled-narrow-links.md). |
+| `permanent_wait` | It fails unless no permit would be possible with every intact single host registered. It begins 2 slots after the last confirmation, and 8 after the faults. | Seed 303 had counted a wait as permanent at the instant in which a needed host started, and skipped all final checks. |
+| `TestRestartOfAll` | One core and three seeds, at 7 s. `TestRestartOfAllMeetsItsTarget` has the scenario's validators, load and 6 s. | Four seeds have 4.4 to 6.3 s, so the second test is an expected failure. Transfers that return after the restart miss the first block, and wait for the next slot's end. |
+| A reboot beside an unstated height | Also on tmpfs, with one confirmation inside the 4 slots | It passes. |
+| `waits.go` | A transfer without keepers keeps its deadline. At the end, every pool must have settled or refused all that it accepted, which covers expired and outdated transfers. | |
+| `liveness.go` | The ticks of a required wait are subtracted from a deadline, and no longer restart it. | |
+| The client that signs again | Only if keepers were lacking within 12 slots of the expiry | |
+| Optional view changes | At most 8 in a row, the former limit | It passes, with at most 7. |
+
+Three exemptions stay.
+
+- A transfer's clock still restarts when its keeper returns. The time before can have had no quorum, so subtracting would leave no time at all.
+- A slow digest store still makes a host unhealthy. It is an injected fault like a slow link, and one write can outlast the deadline.
+- After the budget, three of four views may still end early. The former rule ended none until finality, so after a long outage each failed leader cost its raised limits.
+
+## The erased archive node of seed 1053117
+
+The check was wrong. Of two archive nodes, one was gone and the other erased. The remaining validator kept only its member's IDs. It had pruned its lists, which a copy reads, and not yet
+its tables, which made the check count it as a source. No disk had those lists, so no fix of the node is possible. `TestErasedArchiveNodeNeedsIDsOnlyWhileAPeerCanListThem` scripts both sides of that boundary.
