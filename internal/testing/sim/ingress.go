@@ -295,8 +295,10 @@ func (h *Host) lacksAvailableIDs() bool {
 	}
 	// A validator can still find IDs in its tables after it has pruned their lists, which are what a copy reads.
 	height := h.process.index.Coverage().MissingIDHeight
-	for _, other := range c.listHosts(func(other *Host) bool { return !h.keepsOnlyOwnIDs() && other.IsRunning() && other.hasPrunedIDList(height) }) {
-		sources = sources.Subtract(types.NewBitmap(other.Node))
+	for _, other := range c.listHosts((*Host).IsRunning) {
+		if !h.keepsOnlyOwnIDs() && other.hasPrunedIDList(height) {
+			sources = sources.Subtract(types.NewBitmap(other.Node))
+		}
 	}
 	return 3*registry.Set.SumStake(sources.Intersect(registry.Set.Indexes())) >= registry.Set.TotalStake()
 }
