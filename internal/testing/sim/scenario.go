@@ -248,6 +248,7 @@ func (s *scenario) checkOutcome() {
 		s.checkPermanentWait()
 	case s.mode == ModeWithin && len(s.Violations) == 0:
 		s.checkNormalService()
+		s.checkPoolsDrain()
 	}
 	if s.history.hasFork {
 		s.checkForkOutcome(convergenceTimeout)

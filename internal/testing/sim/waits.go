@@ -99,11 +99,10 @@ func (c *Cluster) checkNormalService() {
 		c.reportViolation(PropertyWait, "a transfer still waits at %v after %v without faults%v",
 			c.timedTransfers[slices.IndexFunc(c.timedTransfers, hasKeepers)].process.host, convergenceTimeout, (*hostSummary)(c))
 	}
-	c.checkPoolsDrain()
 }
 
 // checkPoolsDrain covers the transfers that checkWaits drops, as expired or outdated. While all members
-// have keepers, each pool must settle or refuse all that it has accepted.
+// have keepers, each pool must settle or refuse all that it has accepted. A used ID that bypasses ingress waits for its expiry.
 func (c *Cluster) checkPoolsDrain() {
 	for index := range c.MemberKeys {
 		if c.hasLostKeepers(testnet.FormatMemberName(index)) {
