@@ -439,6 +439,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A payment key blocked its member's validators](predictable-activation-ids.md)
 - [`proposal approve` could sign another proposal than the one shown](proposal-substitution.md)
 - [A queued payment to its own account settled without funds](queued-payment-covered-itself.md)
+- [A queued payment to its own account blocked a cycle](own-account-payment-blocked-a-cycle.md)
 - [After a raise of the minimum deposit, one exit removed other founders](raised-minimum-removed-founders.md)
 - [A replaced owner key kept the thief's decryption key](replaced-owner-key-kept-the-decryption-key.md)
 - [A replaced key could recover a restored owner key](restored-owner-key.md)

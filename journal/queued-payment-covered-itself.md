@@ -4,6 +4,6 @@
 
 **Cause.** Gridlock resolution took the payment's credit as cover for its debit.
 
-**Fix.** In version 6, such a payment adds nothing to the account's position. It settles once funds arrive. A cycle through two accounts still settles, as documented. It costs nothing.
+**Fix.** In version 6, such a payment does not cover itself. It settles once funds arrive. A cycle through two accounts still settles, as documented. It costs nothing.
 
 **Test.** `TestQueuedPaymentToItsOwnAccountNeedsFunds` shows both versions, and has a mutant.

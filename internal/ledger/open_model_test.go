@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"marlowe.example/marrow/internal/testing/testnet"
@@ -202,14 +201,19 @@ func (m *openModel) resolveGridlock() {
 		}
 	}
 	for index := len(selected) - 1; index >= 0; index-- {
-		positions := maps.Clone(m.balances)
+		payer, isInDeficit := selected[index].From, false
+		funds := m.balances[payer] - m.sumReserved(payer)
 		for _, p := range selected {
-			positions[p.From] -= p.Amount
-			if p.To != p.From {
-				positions[p.To] += p.Amount
+			if p.To == payer && p.From != payer {
+				funds += p.Amount
 			}
 		}
-		if payer := selected[index].From; int64(positions[payer]-m.sumReserved(payer)) < 0 {
+		for _, p := range selected {
+			if isInDeficit = isInDeficit || (p.From == payer && p.Amount > funds); p.From == payer && p.To != payer {
+				funds -= p.Amount
+			}
+		}
+		if isInDeficit {
 			selected = slices.Delete(selected, index, index+1)
 			index = len(selected)
 		}

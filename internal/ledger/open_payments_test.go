@@ -232,6 +232,17 @@ func TestQueuedPaymentToItsOwnAccountNeedsFunds(t *testing.T) {
 	}
 }
 
+// Member 0 has 100, and gets 300 from the cycle.
+func TestQueuedPaymentToItsOwnAccountCoversThePaymentsBehindIt(t *testing.T) {
+	for ownAmount, expectedCount := range map[uint64]int{200: 4, 400: 4, 401: 0} {
+		f := newOpenFixture(t)
+		later := f.assertItems([]types.Transfer{
+			f.newQueued("first", 0, 0, ownAmount), f.newQueued("second", 0, 0, 150), f.newQueued("out", 0, 1, 400), f.newQueued("back", 1, 0, 300),
+		}, queued, queued, queued, queued)
+		assertEqual(t, fmt.Sprint("settled payments with an own amount of ", ownAmount), len(later), expectedCount)
+	}
+}
+
 // The members' turns advance in lockstep, and each payee is further away than a turn is long.
 func TestGridlockResolutionSettlesCyclesWhoseTurnsNeverCoincide(t *testing.T) {
 	const accountCount = 24

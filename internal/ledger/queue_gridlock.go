@@ -44,15 +44,16 @@ func (e *Execution) resolveGridlock() {
 		if position%prefetchPrefixes == 0 {
 			addresses = e.prefetchPrefixes(addresses, prefixes[position:min(position+prefetchPrefixes, len(prefixes))])
 		}
-		start := len(payments)
+		// A payment to its own account is debited like any other. Its credit covers only the payments behind it.
+		start, ownCredit := len(payments), uint64(0)
 		for _, slot := range prefix.slots {
 			record := e.view.readRecord(slot)
 			if e.isExpired(record.deadline) || record.amount > maxAmount {
 				break
 			}
-			payment := gridlock.Payment{Payee: positions[record.payee], Amount: record.amount}
-			if record.payee == record.payer && e.rules.RequiresFundsForOwnAccount {
-				payment.Payee = 0
+			payment := gridlock.Payment{Payee: positions[record.payee], Amount: record.amount, Covered: min(record.amount, ownCredit)}
+			if ownCredit -= payment.Covered; record.payee == record.payer && e.rules.RequiresFundsForOwnAccount {
+				payment.Payee, ownCredit = 0, ownCredit+record.amount
 			}
 			payments = append(payments, payment)
 		}

@@ -7,6 +7,8 @@ import "math/bits"
 type Payment struct {
 	Payee  uint32
 	Amount uint64
+	// Covered is the part of Amount that is not debited, because the earlier payments of the queue cover it.
+	Covered uint64
 }
 
 // Account has the available balance of an account, and its payments in the order in which they must settle.
@@ -39,7 +41,7 @@ func Resolve(accounts []Account) (settledCounts []int) {
 	for index, account := range accounts {
 		positions[index].addAmount(account.Balance)
 		for _, payment := range account.Queue {
-			positions[index].subtractAmount(payment.Amount)
+			positions[index].subtractAmount(payment.Amount - payment.Covered)
 			positions[payment.Payee].addAmount(payment.Amount)
 		}
 		settledCounts[index], unchecked[index] = len(account.Queue), uint32(index)
@@ -51,7 +53,7 @@ func Resolve(accounts []Account) (settledCounts []int) {
 		for positions[payer].isNegative() {
 			settledCounts[payer]--
 			removed := accounts[payer].Queue[settledCounts[payer]]
-			positions[payer].addAmount(removed.Amount)
+			positions[payer].addAmount(removed.Amount - removed.Covered)
 			payee := &positions[removed.Payee]
 			wasNegative := payee.isNegative()
 			if payee.subtractAmount(removed.Amount); payee.isNegative() && !wasNegative {

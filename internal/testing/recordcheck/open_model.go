@@ -306,23 +306,23 @@ func countUnsettledPayments(queues map[types.Account][]*item, header *types.Head
 		}
 		return int64(payment.Amount)
 	}
-	positions, counts := map[types.Account]int64{}, map[types.Account]int{}
-	for account, queue := range queues {
-		positions[account] += int64(getAvailable(account, header.Height))
+	credits, counts := map[types.Account]int64{}, map[types.Account]int{}
+	for _, queue := range queues {
 		for _, payment := range queue {
-			positions[account] -= int64(payment.Amount)
-			positions[payment.To] += getCredit(payment)
+			credits[payment.To] += getCredit(payment)
 		}
 	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for account, queue := range queues {
-			for ; positions[account] < 0; hasChanged = true {
-				counts[account]++
-				last := queue[len(queue)-counts[account]]
-				positions[account] += int64(last.Amount)
-				positions[last.To] -= getCredit(last)
+			unpaid, funds := queue[:len(queue)-counts[account]], int64(getAvailable(account, header.Height))+credits[account]
+			for ; len(unpaid) > 0 && int64(unpaid[0].Amount) <= funds; unpaid = unpaid[1:] {
+				funds -= getCredit(unpaid[0])
 			}
+			for _, payment := range unpaid {
+				credits[payment.To] -= getCredit(payment)
+			}
+			counts[account], hasChanged = counts[account]+len(unpaid), hasChanged || len(unpaid) > 0
 		}
 	}
 	return counts

@@ -38,23 +38,25 @@ func (r *replay) checkGridlock() {
 
 // countSettleable returns the size of the largest prefixes of queues that leave no account negative. It shortens queues to those.
 func (r *replay) countSettleable(queues map[types.Account][]*openPayment) (count int) {
-	// The load's amounts sum to far less than 2^63.
-	netAmounts := map[types.Account]int64{}
+	// requiredFunds has what each prefix of a queue needs, by its length. The load's amounts sum to far less than 2^63.
+	funds, requiredFunds := map[types.Account]int64{}, map[types.Account][]int64{}
 	for account, queue := range queues {
-		netAmounts[account] += int64(r.getAvailable(account))
-		for _, payment := range queue {
-			netAmounts[account] -= int64(payment.Amount)
-			netAmounts[payment.To] += r.getGroupCredit(payment)
+		funds[account] += int64(r.getAvailable(account))
+		required, paidAmount := []int64{0}, int64(0)
+		for index, payment := range queue {
+			required = append(required, max(required[index], paidAmount+int64(payment.Amount)))
+			paidAmount += r.getGroupCredit(payment)
+			funds[payment.To] += r.getGroupCredit(payment)
 		}
+		requiredFunds[account] = required
 		count += len(queue)
 	}
 	for previousCount := -1; count != previousCount; {
 		previousCount = count
 		for account, queue := range queues {
-			for ; netAmounts[account] < 0 && len(queue) > 0; queue, count = queue[:len(queue)-1], count-1 {
+			for ; len(queue) > 0 && funds[account] < requiredFunds[account][len(queue)]; queue, count = queue[:len(queue)-1], count-1 {
 				last := queue[len(queue)-1]
-				netAmounts[account] += int64(last.Amount)
-				netAmounts[last.To] -= r.getGroupCredit(last)
+				funds[last.To] -= r.getGroupCredit(last)
 			}
 			queues[account] = queue
 		}
