@@ -636,6 +636,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A transfer of commit 3c61a0d confirmed a similar payment](released-tag-confirmed-a-similar-payment.md)
 - [A transfer of commit 3c61a0d still confirmed a payment with other details](released-transfer-confirmed-other-details.md)
 - [An inbox page and a search never finished](reads-that-outlast-the-timeout.md)
+- [A camt.053 with many returns sent nothing for minutes](statement-with-many-returns.md)
 - [A reordered pacs.004 without RtrIds was paid twice](reordered-returns-without-ids.md)
 - [A resent payment with only an InstrId was rejected](resend-with-only-an-instruction-id.md)
 - [A resent message was rejected although its payment had settled](resent-messages.md)

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"net/http"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +51,39 @@ func TestCamtMarksOneReturnPerPayment(t *testing.T) {
 	if strings.Count(message, "<Ntry>") != 3 || strings.Count(message, "<RtrInf>") != 1 {
 		t.Errorf("expected 3 entries and 1 return in %s", message)
 	}
+}
+
+func TestCamtConfirmsReturnsConcurrentlyAndKeepsTheirOrder(t *testing.T) {
+	f := newReportingFixture(t)
+	first, second := apitest.NewTransfer("invoice-1", 5_00), apitest.NewTransfer("invoice-2", 6_00)
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, first, second))
+	f.network.FinalizeBlock(f.network.SignTransfers(1, 1, types.NewReturn(second, 1), types.NewReturn(first, 1)))
+	f.network.FinalizeBlock(f.network.SignWithLifetime(time.Minute, apitest.NewTransfer("invoice-3", 7_00)))
+	var lookupCount atomic.Int64
+	hasSecondLookup := make(chan struct{})
+	f.interceptRequests(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if r.URL.Path == "/v1/outcomes" {
+			if lookupCount.Add(1) == 2 {
+				close(hasSecondLookup)
+			}
+			peekBody(r) // The server notices the end of a request only after its body.
+			select {
+			case <-hasSecondLookup:
+			case <-r.Context().Done():
+				if lookupCount.Load() < 2 {
+					t.Error("the lookup of the first return has ended before that of the second has started")
+				}
+			}
+		}
+		node.ServeHTTP(w, r)
+	})
+	message := f.runCommand(app.ExitSuccess, camtCommand+"member-0/0")
+	var amounts []string
+	for _, match := range regexp.MustCompile(`(?s)<Ntry>.*?<Amt[^>]*>([^<]*)<`).FindAllStringSubmatch(message, -1) {
+		amounts = append(amounts, match[1])
+	}
+	apitest.AssertEqual(t, "amounts", amounts, []string{"5.00", "6.00", "6.00", "5.00", "7.00"})
+	apitest.AssertEqual(t, "returns", strings.Count(message, "<RtrInf>"), 2)
 }
 
 func TestCamtOfADepositHasItsBalance(t *testing.T) {
