@@ -19,13 +19,14 @@ func TestExportRefusesAHomeThatWasRolledBack(t *testing.T) {
 	t.Chdir(t.TempDir())
 	b := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true})))
 	b.StoreTransfer("kept")
-	for _, directory := range []string{"validator", "observer", "trusting"} {
+	for _, directory := range []string{"validator", "observer", "trusting", "backup"} {
 		b.writeHome(directory)
 	}
 	b.StoreTransfer("lost")
 	b.writeHome("recovered")
 	checkpoint := &verify.Checkpoint{GenesisHash: b.GenesisHash, Header: &b.Tip.Header, Validators: b.Ledger.Registry().Set.Validators()}
 	testnet.Must(0, os.WriteFile("validator/"+rollback.MarkerPath, nil, 0o600))
+	testnet.Must(0, os.WriteFile("backup/"+rollback.BackupManifestFile, nil, 0o600))
 	for _, directory := range []string{"observer", "recovered"} {
 		testnet.Must(0, os.WriteFile(directory+"/"+rollback.RestoredHeightPath, []byte("1"), 0o600))
 	}
@@ -34,6 +35,7 @@ func TestExportRefusesAHomeThatWasRolledBack(t *testing.T) {
 	}
 	for directory, expectedText := range map[string]string{
 		"validator": rollback.MarkerPath, "observer": rollback.RestoredHeightPath, "trusting": "block 2 is final",
+		"backup": rollback.BackupManifestFile,
 	} {
 		if err := runExport(t, "--height 1 --home "+directory); err == nil || !strings.Contains(err.Error(), expectedText) {
 			t.Errorf("the export of %s returned %v, expected %q", directory, err, expectedText)
@@ -43,4 +45,10 @@ func TestExportRefusesAHomeThatWasRolledBack(t *testing.T) {
 		t.Errorf("the audit returned %v, expected the missing block 2", err)
 	}
 	testnet.Must(0, runExport(t, "--height 1 --home recovered"))
+
+	// A halted node finalizes no block after its backup.
+	testnet.Must(0, os.WriteFile("backup/data/fork.halted", nil, 0o600))
+	if err := rollback.CheckBackup(&home.Home{Directory: "backup", Genesis: b.Genesis}, b.Scheme, 1); err != nil {
+		t.Errorf("the backup of a halted node gives the error %v, expected none", err)
+	}
 }

@@ -13,12 +13,13 @@ import (
 	"slices"
 	"time"
 
+	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/types"
 )
 
 const (
 	// ManifestFile is written last, so a directory without it is no backup.
-	ManifestFile    = "backup.json"
+	ManifestFile    = rollback.BackupManifestFile
 	manifestVersion = 1
 )
 

@@ -14,8 +14,6 @@ import (
 	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/rollback"
-	"marlowe.example/marrow/internal/replica"
-	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/types"
 	"marlowe.example/marrow/verify"
@@ -160,9 +158,7 @@ func (r *restoration) listPresentFiles() (*listing, error) {
 
 // checkHalt fails if the restore would erase a halt, after which the validator could sign on the other branch.
 func (r *restoration) checkHalt() error {
-	h := r.target
-	directory := filepath.Join(h.DataDirectory(), replica.ForkDirectory)
-	halt, err := forkwatch.ReadHalt(vfs.Default, directory, h.LocateCheckpoint(vfs.Default), h.Genesis, bls.NewScheme())
+	halt, err := rollback.ReadHalt(r.target, bls.NewScheme())
 	if halt == nil {
 		return err
 	}

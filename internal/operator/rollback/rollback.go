@@ -18,6 +18,9 @@ import (
 	"marlowe.example/marrow/internal/replica/slashing/forkwatch"
 )
 
+// BackupManifestFile marks the directory of a backup. A restore does not copy it.
+const BackupManifestFile = "backup.json"
+
 // The paths are relative to a home.
 var (
 	// MarkerPath makes a validator refuse a plain confirmation until it has registered again.
@@ -51,15 +54,32 @@ func CheckRestore(h *home.Home, tipHeight uint64) error {
 // CheckTrustedHeight fails if the trusted checkpoint of h is above tipHeight, unless a fork has halted the node:
 // that checkpoint may be of another branch. It ignores a damaged checkpoint.
 func CheckTrustedHeight(h *home.Home, scheme bls.Scheme, tipHeight uint64) error {
-	file := h.LocateCheckpoint(vfs.Default)
-	checkpoint, _ := file.Read(h.Genesis)
+	checkpoint, _ := h.LocateCheckpoint(vfs.Default).Read(h.Genesis)
 	if checkpoint == nil || checkpoint.Header == nil || checkpoint.Header.Height <= tipHeight {
 		return nil
 	}
-	forkDirectory := filepath.Join(h.DataDirectory(), replica.ForkDirectory)
-	if halt, err := forkwatch.ReadHalt(vfs.Default, forkDirectory, file, h.Genesis, scheme); halt != nil || err != nil {
+	if halt, err := ReadHalt(h, scheme); halt != nil || err != nil {
 		return err
 	}
 	return fmt.Errorf("%s shows that block %d is final, but the blocks after height %d are missing",
 		home.CheckpointFile, checkpoint.Header.Height, tipHeight)
+}
+
+// CheckBackup fails if h, whose tip has tipHeight, is a backup of a node that could finalize later blocks.
+func CheckBackup(h *home.Home, scheme bls.Scheme, tipHeight uint64) error {
+	if _, err := os.Lstat(h.ResolvePath(BackupManifestFile)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if halt, err := ReadHalt(h, scheme); halt != nil || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s shows a backup, so its node may have finalized blocks after height %d", BackupManifestFile, tipHeight)
+}
+
+// ReadHalt returns nil unless a fork has halted the node of h.
+func ReadHalt(h *home.Home, scheme bls.Scheme) (*forkwatch.Halt, error) {
+	directory := filepath.Join(h.DataDirectory(), replica.ForkDirectory)
+	return forkwatch.ReadHalt(vfs.Default, directory, h.LocateCheckpoint(vfs.Default), h.Genesis, scheme)
 }

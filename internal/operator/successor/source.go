@@ -95,7 +95,8 @@ func ShareHeaders(sources []*Source) {
 // checkTip fails if the home may have lost its latest blocks, whose transfers and revocations the export would then omit.
 func (s *Source) checkTip() error {
 	tipHeight := s.GetTipHeight()
-	err := errors.Join(s.store.CheckTip(), rollback.CheckRestore(s.home, tipHeight), rollback.CheckTrustedHeight(s.home, s.Scheme, tipHeight))
+	err := errors.Join(s.store.CheckTip(), rollback.CheckRestore(s.home, tipHeight),
+		rollback.CheckTrustedHeight(s.home, s.Scheme, tipHeight), rollback.CheckBackup(s.home, s.Scheme, tipHeight))
 	if err != nil {
 		return fmt.Errorf("%s: %w; use another home of its branch, or let its node fetch those blocks unless it is halted", s.home.Directory, err)
 	}
