@@ -480,6 +480,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A backup that lacked blocks exited with 0](incomplete-backup-exited-with-0.md)
 - [A power cut removed files that a command had reported as written](output-files-lost-in-a-power-cut.md)
 - [After a power loss, `genesis export` refused a home that had lost no vote](torn-vote-log-counted-as-damage.md)
+- [A successor from a backup lacked a settled transfer](export-accepted-a-backup.md)
 - [Restores in quick succession lose old blocks](restores-before-the-backfill.md)
 - [One start of commit 3c61a0d on a pruned home of protocol version 4 erased its ledger](rollback-erased-version-4-home.md)
 - [Nodes with different user IDs could not share an archive directory](shared-archive-directory.md)
