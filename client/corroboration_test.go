@@ -13,22 +13,28 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// nodeTransport answers the requests for path to the node at url with respond.
+// nodeTransport answers the requests for path to the node at url with override.
 type nodeTransport struct {
 	url, path string
-	respond   func(*http.Request) (*http.Response, error)
+	override  http.RoundTripper
+}
+
+type transportFunction func(*http.Request) (*http.Response, error)
+
+func (f transportFunction) RoundTrip(request *http.Request) (*http.Response, error) {
+	return f(request)
 }
 
 func (n nodeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.String() == n.url+n.path {
-		return n.respond(request)
+		return n.override.RoundTrip(request)
 	}
 	return http.DefaultTransport.RoundTrip(request)
 }
 
 // replaceResponse passes the node an empty request, and keeps only the headers of its response.
-func replaceResponse(status int, body string) func(*http.Request) (*http.Response, error) {
-	return func(request *http.Request) (*http.Response, error) {
+func replaceResponse(status int, body string) http.RoundTripper {
+	return transportFunction(func(request *http.Request) (*http.Response, error) {
 		request = request.Clone(request.Context())
 		request.Body, request.GetBody, request.ContentLength = http.NoBody, nil, 0
 		response, err := http.DefaultTransport.RoundTrip(request)
@@ -37,7 +43,7 @@ func replaceResponse(status int, body string) func(*http.Request) (*http.Respons
 			response.StatusCode, response.Body = status, io.NopCloser(strings.NewReader(body))
 		}
 		return response, err
-	}
+	})
 }
 
 const unreachableURL = "http://127.0.0.1:0"
@@ -49,10 +55,10 @@ func TestReceiptOfAnotherNodeReplacesADenial(t *testing.T) {
 	denyIDs := editJSON(func(response *client.LookupResponse) {
 		response.Lookups[0].Status, response.Lookups[0].Receipt = types.StatusUnknown, nil
 	})
-	for name, respond := range map[string]func(*http.Request) (*http.Response, error){
-		"unknown": denyIDs.RoundTrip, "problem": replaceResponse(http.StatusBadRequest, `{"code":"invalid_request"}`),
+	for name, override := range map[string]http.RoundTripper{
+		"unknown": denyIDs, "problem": replaceResponse(http.StatusBadRequest, `{"code":"invalid_request"}`),
 	} {
-		transport := nodeTransport{first.URL, "/v1/outcomes", respond}
+		transport := nodeTransport{first.URL, "/v1/outcomes", override}
 		c := network.NewClient(client.Config{URLs: []string{first.URL, unreachableURL, second.URL}, Transport: transport})
 		lookups, err := c.LookupCorroboratedOutcomes(t.Context(), client.LookupRequest{Member: "member-0", IDs: []string{"a"}})
 		if err != nil || lookups[0].Status != types.StatusSettled {
@@ -72,14 +78,14 @@ func TestAnswerOfAnotherNodeWithoutAReceiptChangesNothing(t *testing.T) {
 		}
 		return response, err
 	}
-	for name, respond := range map[string]func(*http.Request) (*http.Response, error){
-		"pending": editJSON(func(response *client.LookupResponse) { response.Lookups[0].Status = types.StatusPending }).RoundTrip,
-		"settled": editJSON(func(response *client.LookupResponse) { response.Lookups[0].Status = types.StatusSettled }).RoundTrip,
+	for name, override := range map[string]http.RoundTripper{
+		"pending": editJSON(func(response *client.LookupResponse) { response.Lookups[0].Status = types.StatusPending }),
+		"settled": editJSON(func(response *client.LookupResponse) { response.Lookups[0].Status = types.StatusSettled }),
 		"problem": replaceResponse(http.StatusBadRequest, `{"code":"invalid_request"}`),
-		"dispute": claimDispute,
+		"dispute": transportFunction(claimDispute),
 	} {
 		c := network.NewClient(client.Config{
-			URLs: []string{first.URL, second.URL}, Transport: nodeTransport{second.URL, "/v1/outcomes", respond},
+			URLs: []string{first.URL, second.URL}, Transport: nodeTransport{second.URL, "/v1/outcomes", override},
 			OnDisputed: func(problem *client.Problem) error {
 				t.Errorf("%s: the client reports a dispute", name)
 				return problem
