@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +35,8 @@ type limitedListener struct {
 	readInterval      time.Duration
 	getAdmissionDelay func() time.Duration
 	// tlsConfig may be nil.
-	tlsConfig *tls.Config
+	tlsConfig  *tls.Config
+	handshakes handshakeBudget
 	// spares is a ring that belongs to the goroutine of Accept.
 	spares         [maxSpareConnections]net.Conn
 	nextSpareIndex int
@@ -48,12 +50,15 @@ func newLimitedListener(listener net.Listener, config *FrontConfig) *limitedList
 	l.readInterval, l.getAdmissionDelay = config.ReadInterval, config.getAdmissionDelay
 	if l.budget.limitBytes = config.MaxMemoryBytes; l.tlsConfig != nil {
 		l.tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+		l.handshakes.workers = newWorkerLimiter(runtime.GOMAXPROCS(0) / 2)
+		l.handshakes.limitHandshakes(l.tlsConfig)
 	}
 	return l
 }
 
 // Accept returns a *plaintextConnection.
 func (l *limitedListener) Accept() (net.Conn, error) {
+	l.handshakes.waitForQueue()
 	accepted, err := l.acceptSocket()
 	if err != nil {
 		return nil, err

@@ -49,6 +49,8 @@ type plaintextConnection struct {
 	// expectsData is set if the last HTTP/2 frame, such as a response's header, left its stream open without any data.
 	expectsData atomic.Bool
 	writer      coalescingWriter
+	// endHandshakeLease is nil unless the TLS handshake holds a worker.
+	endHandshakeLease atomic.Pointer[func()]
 
 	// unreadBodyCount counts the HTTP/2 streams whose handlers have not finished their bodies. Meanwhile, all input
 	// that no handler has read counts as unreadBytes, up to the limit of flow control.

@@ -96,8 +96,7 @@ func (s *Server) acquireWorker(ctx context.Context, class readClass) (release fu
 		return nil, err
 	}
 	if class == pointRead {
-		end := time.Now().Add(maxWorkerLease / 2)
-		return startLease(release, pointReadLease, func() bool { return time.Now().Before(end) && areCoresSaturated() }), nil
+		return startPointLease(release), nil
 	}
 	s.config.Yield()
 	return startLease(release, maxWorkerLease, areCoresSaturated), nil
@@ -119,6 +118,12 @@ func (e *exchange) releaseWorker() {
 		e.endLease()
 		e.endLease = nil
 	}
+}
+
+// startPointLease is startLease for work that takes at most milliseconds.
+func startPointLease(releasePermit func()) (release func()) {
+	end := time.Now().Add(maxWorkerLease / 2)
+	return startLease(releasePermit, pointReadLease, func() bool { return time.Now().Before(end) && areCoresSaturated() })
 }
 
 // areCoresSaturated reports whether as many goroutines wait for a core as the process has cores.
