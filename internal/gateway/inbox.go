@@ -148,7 +148,10 @@ func (g *Gateway) readInboxPage(ctx context.Context, query inboxQuery) (*InboxPa
 	if !page.HasMore {
 		page.NextCursor = cmp.Or(list.ResumeCursor, page.NextCursor)
 	}
-	page.Events, err = converter.convertEvents(ctx, selected)
+	var eventCount int
+	if page.Events, eventCount, err = converter.convertEvents(ctx, selected); err == nil && eventCount < len(selected) {
+		page.NextCursor, page.HasMore = selected[eventCount-1].GetResumeCursor(), true
+	}
 	return page, err
 }
 

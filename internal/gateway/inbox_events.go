@@ -3,10 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -23,13 +26,20 @@ const (
 	// maxConcurrentConversions share lookups. maxConcurrentOriginals of them read an event, which a node limits.
 	maxConcurrentConversions = 1024
 	maxConcurrentOriginals   = 16
+	// maxPageMessageBytes ends a page early. The XML of many short lines has 50 times the size of their details.
+	maxPageMessageBytes = 8 << 20
 )
+
+var errPageFull = errors.New("the page has reached maxPageMessageBytes")
 
 // eventConverter converts the events of one page.
 type eventConverter struct {
 	*Gateway
 	writesISO bool
 	originals *semaphore.Weighted
+	// firstEvent is converted whatever messageBytes is, so that each page advances.
+	firstEvent   *client.Event
+	messageBytes atomic.Int64
 	// earlierReadCount is the number of earlier events that the conversion of the registered ones reads.
 	earlierReadCount int
 	// shiftsByHeight has the first block of each registered event for which needsFirstCursor holds.
@@ -69,17 +79,22 @@ func (g *Gateway) newDetailsReader() *statement.DetailsReader {
 }
 
 // convertEvents converts those events concurrently that need a lookup, so that one member's recalls or returns
-// do not delay another's holds by a round trip each.
-func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Event) ([]InboxEvent, error) {
+// do not delay another's holds by a round trip each. It covers the first eventCount events.
+func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Event) (_ []InboxEvent, eventCount int, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentConversions)
 	c.originals = semaphore.NewWeighted(maxConcurrentOriginals)
-	results := make([]*InboxEvent, len(events))
-	var err error
-	for index := 0; index < len(events) && err == nil; index++ {
+	results, isCovered := make([]*InboxEvent, len(events)), make([]bool, len(events)+1)
+	for index := 0; index < len(events) && err == nil && c.messageBytes.Load() < maxPageMessageBytes; index++ {
 		event := events[index]
+		if index == 0 {
+			c.firstEvent = event
+		}
 		convert := func() (err error) {
 			results[index], err = c.convertEvent(ctx, event)
+			if isCovered[index] = !errors.Is(err, errPageFull); !isCovered[index] {
+				return nil
+			}
 			return err
 		}
 		if c.citesOriginal(event) || c.needsFirstCursor(event) {
@@ -90,12 +105,13 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 	}
 	converted := make([]InboxEvent, 0, len(events))
 	err = cmp.Or(group.Wait(), err)
-	for _, result := range results {
+	eventCount = slices.Index(isCovered, false)
+	for _, result := range results[:eventCount] {
 		if result != nil {
 			converted = append(converted, *result)
 		}
 	}
-	return converted, err
+	return converted, eventCount, err
 }
 
 // lookUpShared is a returns.OutcomeSource whose single IDs join the lookups of other events.
@@ -211,12 +227,16 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 	if err != nil {
 		return nil, err
 	}
+	if event != c.firstEvent && c.messageBytes.Load() >= maxPageMessageBytes {
+		return nil, errPageFull
+	}
 	var message strings.Builder
 	// An amount can have more digits than the schemas allow. That must not block the later events.
 	if err := writeMessage(&message, converted, event, notice); err != nil {
 		converted.MessageError = err.Error()
 	} else {
 		converted.Message = message.String()
+		c.messageBytes.Add(int64(message.Len()))
 	}
 	return converted, nil
 }
