@@ -508,9 +508,11 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [An empty amount returned a whole payment](empty-json-values.md)
 - [One entry page took 1.7 GiB](entry-page-memory.md)
 - [Streams of final outcomes stopped finality](final-outcome-streams-stopped-finality.md)
+- [TLS handshakes had no budget](handshakes-had-no-budget.md)
 - [HEAD on a stream leaked its permit](head-request-on-a-stream.md)
 - [Connections without the token exhausted memory](http2-frame-buffers.md)
 - [A build with Go 1.27 dropped HTTP/2 requests](http2-hooks-in-go-1-27.md)
+- [An inbox page of 66 payments took 750 MB](inbox-page-memory.md)
 - [A keeper's hedge queued behind the job that it hedged](keeper-hedge-queued-behind-its-job.md)
 - [Retries of members without a keeper filled their node](keeperless-retries.md)
 - [A lookup of many old blocks never finished](lookup-of-many-old-blocks.md)
