@@ -60,4 +60,3 @@ In `scenarios/long/lost-archives.toml`, after 720 blocks, the slasher of an ordi
 - The tree's cache grows by 4.5 bytes per block, or 0.7 GB in ten years. Era proofs and pinned headers grow with the eras, by about 10 kB each.
 - An archive node still has the whole vote index in summaries: 2.7 GB and 55 s at a start after ten years.
 - An offense whose first vote is older than the retained headers is penalized only while an archive node runs.
-- A network on which an earlier release has pruned blocks everywhere has no attestation from height 1, so its nodes keep all headers.

@@ -51,6 +51,8 @@ type Role struct {
 	Attested interval.Range
 	// HasTooFewStores is set if so many archive nodes share buckets that no block can become prunable.
 	HasTooFewStores bool
+	// RequiredCopyCount is the number of archive nodes' stores that must have a block before it is pruned.
+	RequiredCopyCount int
 	// Height is that of the finalized state.
 	Height uint64
 }
@@ -74,6 +76,7 @@ func (c *Client) GetRole() Role {
 		role.Archived = interval.New(firstHeight, lastHeight)
 	}
 	role.HasArchiveNodes, role.Height = registry.Rules().HasArchiveNodes, registry.Height
+	role.RequiredCopyCount = ledger.CountRequiredStores(registry.ArchiveNodes)
 	role.MustKeepAllIDs = role.MustKeepHistory || (c.config.HasVoteKey && registry.Rules().ChecksForgottenIDs)
 	return role
 }

@@ -51,7 +51,7 @@ func (x *environment) fetchRequestedHeaders() (hasProgress bool, _ error) {
 }
 
 // pruneHeaders keeps all headers on a node that verifies an archive, or lists of IDs, against them.
-func (x *environment) pruneHeaders() (hasProgress bool, err error) {
+func (x *headerCopies) pruneHeaders() (hasProgress bool, err error) {
 	pruner := x.options.Headers
 	switch role := x.getRole(); {
 	case x.keepsAllIDs() || x.options.Archive != nil:
@@ -62,7 +62,7 @@ func (x *environment) pruneHeaders() (hasProgress bool, err error) {
 	if err := x.yield(); err != nil {
 		return false, err
 	}
-	hasProgress, err = pruner.PruneStep(x.options.Network.GetPrunableHeight)
+	hasProgress, err = pruner.PruneStep(x.getPrunableHeight)
 	if errors.Is(err, prunedheaders.ErrUnavailable) {
 		return false, errors.Join(errNoSource, err)
 	}

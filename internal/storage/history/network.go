@@ -81,7 +81,7 @@ func (x *Index) addNetworkTasks(addTask func(failureMessage string, usesArchive 
 	addTask("cannot fetch pruned blocks again", false, x.unpruneLastGroup)
 	addTask("cannot sample the archive nodes", false, x.remote.sampler.runStep)
 	if x.options.Headers != nil {
-		addTask("cannot prune old headers, so they stay on the disk", false, x.pruneHeaders)
+		addTask("cannot prune old headers, so they stay on the disk", false, (&headerCopies{environment: x.environment}).pruneHeaders)
 		addTask("cannot fetch pruned headers", false, x.fetchRequestedHeaders)
 	}
 }

@@ -30,6 +30,7 @@ const (
 	queryAllIDs
 	queryHeader
 	queryItemProof
+	queryKeptHeaders
 )
 
 func newQuery(kind queryKind) query {
@@ -50,6 +51,8 @@ func newQuery(kind queryKind) query {
 		return new(headerQuery)
 	case queryItemProof:
 		return new(itemProofQuery)
+	case queryKeptHeaders:
+		return new(keptHeadersQuery)
 	}
 	return nil
 }

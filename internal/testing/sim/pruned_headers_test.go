@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/internal/storage/blockstore"
 	historyindex "marlowe.example/marrow/internal/storage/history"
@@ -186,5 +187,37 @@ func TestNewArchiveNodeFetchesItsPrunedHeadersAndVotes(t *testing.T) {
 		if !hasLoggedLink(logged, old.Certificates[0].Link) {
 			t.Errorf("the vote log of %v lacks the link %v, with the error %v", h, old.Certificates[0].Link, err)
 		}
+	}
+}
+
+// An earlier release has pruned the first blocks on every host, so no attestation begins at height 1.
+func TestHeadersOfBlocksThatNoNodeHasArePrunedOnceEnoughArchiveNodesHaveThem(t *testing.T) {
+	t.Parallel()
+	config := Config{Stakes: EqualStakes(7), SnapshotIntervalBlocks: 1, UnbondingBlocks: 4}
+	config.SelectStorage = func(int) Storage { return Storage{Retention: 4 * Slot, PrunesUnattested: true} }
+	s := &headerScript{archiveScript: &archiveScript{Script: NewScript(t, config)}}
+	s.WaitForAll(s.Hosts, "pruning", func(h *Host) bool { return h.Replica().Store.PrunedHeight() >= 2*prunedGroupSize })
+	for _, h := range s.Hosts {
+		h.Kill()
+		h.storage.PrunesUnattested = false
+		h.Start()
+		s.WaitForRole(peers.RoleActive, h)
+	}
+	s.WaitForBlocks(4*prunedGroupSize, s.Hosts...)
+	firstArchivedHeight, _ := s.Registry().GetArchivedRange()
+	if firstArchivedHeight <= 1 {
+		t.Fatalf("the archived blocks begin at height %d, expected a later one", firstArchivedHeight)
+	}
+
+	// The attestations still count, but host 6 reaches only two of their nodes.
+	isolated := s.Hosts[6]
+	s.resetLink([]*Host{isolated}, s.Hosts[:3])
+	s.waitForPrunedHeaders(firstArchivedHeight, s.Hosts[5])
+	s.WaitForBlocks(4*prunedGroupSize, s.Hosts...)
+	if height := isolated.Replica().Store.FirstHeaderHeight(); height != 1 {
+		t.Errorf("%v has pruned the headers below height %d, which only two archive nodes have confirmed", isolated, height)
+	}
+	for height := uint64(1); height <= firstArchivedHeight; height++ {
+		s.checkProof(s.Hosts[5], height)
 	}
 }
