@@ -244,3 +244,4 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | Does a ledger of 100 million accounts hold 30,000/s for ten minutes on three sites, while a site fails and an erased validator catches up? | Twelve validators need 24 cores that nothing else uses, the load six more, and the emulated links several, since a snapshot of 1 GB crosses them. | 12 machines with two cores, and 2 for the load |
 | Do 160 validators hold 100,000/s with the bound on lag? This row was written after the run. | As in the first row | As in the first row |
 | Does the run with 100 million accounts pass once a catch-up no longer cuts the budget? This is the question of two rows above, asked again. | The same | The same |
+| Once refused clients stay with their own nodes, are new payments among 640 normal from 10 s after a burst, also while a site is cut off? Do they then hold 25,000/s? | [A model at a tenth of the size](backlog-beyond-the-budget.md) passes, but its lag is forced. Real lag needs half a core for each of 640. | 40 machines with eight cores and 16 validators each, and 7 for the load, for three loads on one network |
