@@ -27,7 +27,7 @@ const (
 	maxOpenRequests = 8192
 	// maxOwnNodeRequests bounds the further requests that go to members' own nodes. At this
 	// limit, each tick's payments share one request.
-	maxOwnNodeRequests = 2 * maxOpenRequests
+	maxOwnNodeRequests = 32 * maxOpenRequests
 	// maxSenders also counts the goroutines that only record. At this limit the schedule
 	// waits for the history's writer, which shows as lag, instead of queueing transactions.
 	maxSenders     = 2*maxOpenRequests + maxOwnNodeRequests
