@@ -151,16 +151,14 @@ func TestReturnFromAnOutageKeepsASteadyRate(t *testing.T) {
 
 // All validators can carry the load, and the lag lasts for three slots.
 func TestRateReturnsWithinFiveSlotsOfALag(t *testing.T) {
-	knownissue.ExpectFailure(t, "Payments stay slow after a burst.", "after the lag", func(t *testing.T) {
-		const offeredBytes = 5 * lagFloorBytes
-		s := startLagScript(t, Config{})
-		s.offerLoad(offeredBytes, 6)
-		s.claimLag(s.slowHosts...)
-		s.offerLoad(offeredBytes, 3)
-		s.onSend = nil
-		s.offerLoad(offeredBytes, 5)
-		if settledBytes := s.offerLoad(offeredBytes, 2); settledBytes < offeredBytes*9/10 {
-			t.Errorf("%d bytes per slot have settled five slots after the lag, expected about %d", settledBytes, offeredBytes)
-		}
-	})
+	const offeredBytes = 5 * lagFloorBytes
+	s := startLagScript(t, Config{})
+	s.offerLoad(offeredBytes, 6)
+	s.claimLag(s.slowHosts...)
+	s.offerLoad(offeredBytes, 3)
+	s.onSend = nil
+	s.offerLoad(offeredBytes, 5)
+	if settledBytes := s.offerLoad(offeredBytes, 2); settledBytes < offeredBytes*9/10 {
+		t.Errorf("%d bytes per slot have settled five slots after the lag, expected about %d", settledBytes, offeredBytes)
+	}
 }

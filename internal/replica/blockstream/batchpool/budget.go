@@ -13,15 +13,17 @@ import (
 // of the tip. Its state is the sizes of the last blocks, which every leader knows. See journal/bound-on-lag.md.
 const (
 	// A block may be fastGrowth times the recent ones, but only slowGrowth times for slowGrowthBlocks after the budget was reached.
-	fastGrowth, slowGrowth = 3, 9.0 / 8
-	slowGrowthBlocks       = 8
+	// Then it may grow by slackGrowth if the slowest validators have finalized its parent early.
+	fastGrowth, slackGrowth, slowGrowth = 3, 3.0 / 2, 9.0 / 8
+	slowGrowthBlocks                    = 8
 	// Validators replace a leader that orders less than a quarter of the largest recent block.
 	minPeakRatio = 0.3
 )
 
 // GetBudgetBytes returns the budget of the next block while the slowest validators have lag.
-func (p *Pool) GetBudgetBytes(lag peers.Lag) int {
-	return p.history.computeBudgetBytes(p.tip.Height, lag, p.tuning.FloorBytesPerSlot)
+// hasSlack says that they have finalized its parent early.
+func (p *Pool) GetBudgetBytes(lag peers.Lag, hasSlack bool) int {
+	return p.history.computeBudgetBytes(p.tip.Height, lag, hasSlack, p.tuning.FloorBytesPerSlot)
 }
 
 // FitsBudget reports whether the open block can take a further batch of sender, which has senderBytes in it. Each
@@ -105,7 +107,7 @@ func (h *history) getUsualBytes(height uint64, floorBytes int) float64 {
 	return float64(max(recent[0], slices.Sorted(slices.Values(recent))[1], floorBytes))
 }
 
-func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, floorBytes int) int {
+func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, hasSlack bool, floorBytes int) int {
 	recent, usualBytes := h.listRecentBytes(height), h.getUsualBytes(height, floorBytes)
 	var budgetBytes float64
 	switch wasRecentlyReached := height < h.fastGrowthHeight; {
@@ -117,8 +119,10 @@ func (h *history) computeBudgetBytes(height uint64, lag peers.Lag, floorBytes in
 		budgetBytes = usualBytes * 3 / 4
 	case lag == peers.LagUnknown:
 		budgetBytes = usualBytes
-	case lag == peers.LagManyBlocks || wasRecentlyReached:
+	case lag == peers.LagManyBlocks || (wasRecentlyReached && !hasSlack):
 		budgetBytes = usualBytes * slowGrowth
+	case wasRecentlyReached:
+		budgetBytes = usualBytes * slackGrowth
 	default:
 		budgetBytes = usualBytes * fastGrowth
 	}

@@ -16,11 +16,13 @@ func TestBudgetFollowsTheLagAndTheRecentBlocks(t *testing.T) {
 		blockBytes                    []int
 		unorderedBytes, expectedBytes int
 		lag                           peers.Lag
+		hasSlack                      bool
 	}{
 		"idle":                   {blockBytes: []int{0}, expectedBytes: 300},
 		"growing_with_a_backlog": {blockBytes: []int{100, 300, 900}, unorderedBytes: 900, expectedBytes: 2700},
 		"one_small_block":        {blockBytes: []int{800, 800, 0}, expectedBytes: 2400},
 		"budget_was_reached":     {blockBytes: []int{800, 800, 800}, unorderedBytes: 400, expectedBytes: 900},
+		"reached_with_slack":     {blockBytes: []int{800, 800, 800}, unorderedBytes: 400, hasSlack: true, expectedBytes: 1200},
 		"no_answers":             {blockBytes: []int{800, 800, 800}, lag: peers.LagUnknown, expectedBytes: 800},
 		"after_an_outage":        {blockBytes: []int{800, 800, 800}, lag: peers.LagManyBlocks, expectedBytes: 900},
 		"one_block_behind":       {blockBytes: []int{200, 800, 2400}, lag: peers.LagOneBlock, expectedBytes: 720},
@@ -32,7 +34,7 @@ func TestBudgetFollowsTheLagAndTheRecentBlocks(t *testing.T) {
 			h.recordBlock(uint64(height), sizeBytes)
 			h.recordBacklog(uint64(height), test.unorderedBytes, floorBytes)
 		}
-		if actual := h.computeBudgetBytes(uint64(len(test.blockBytes)-1), test.lag, floorBytes); actual != test.expectedBytes {
+		if actual := h.computeBudgetBytes(uint64(len(test.blockBytes)-1), test.lag, test.hasSlack, floorBytes); actual != test.expectedBytes {
 			t.Errorf("%s: the budget is %d bytes, expected %d", name, actual, test.expectedBytes)
 		}
 	}

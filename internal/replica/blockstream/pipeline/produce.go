@@ -41,6 +41,8 @@ type production struct {
 	floorBytes                   int
 	lag                          peers.Lag
 	answersDueAt, nextLagProbeAt time.Duration
+	// hasSlack says that the parent was final here within half a slot, and at the slowest validators within another half.
+	hasSlack bool
 
 	batchCount                   int
 	orderedBytes, executingBytes int
