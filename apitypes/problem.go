@@ -80,6 +80,8 @@ type Problem struct {
 	IsBodyMissing bool `json:"body_missing,omitzero"`
 	// IsInherited accompanies CodePruned if a predecessor network has used the ID, so that no node has its receipt.
 	IsInherited bool `json:"inherited,omitzero"`
+	// IsNetworkWide accompanies CodeOverloaded if blocks are at their budget, so that no other node has more capacity.
+	IsNetworkWide bool `json:"network_wide,omitzero"`
 	// IsRemote is set by a client for the problem with which a node has answered a whole request. It has no proof.
 	IsRemote bool `json:"-"`
 }

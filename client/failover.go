@@ -22,6 +22,8 @@ const (
 	minOverloadBackoff = 250 * time.Millisecond
 	maxBackoff         = time.Second
 	maxStalledRepeats  = 2
+	// While a node claims that the network is overloaded, one of overloadedAttemptsPerFailover attempts goes to another.
+	overloadedAttemptsPerFailover = 8
 	// Without overload, the backoff is at most a sixteenth of the time that the call has taken, or
 	// minBackoffLimit. It then adds little to a short outage.
 	outageBackoffDivisor = 16
@@ -51,6 +53,8 @@ type endpoint struct {
 	// answeredAt is the time of the node's last response, refusedAt that of its last problem overloaded, and
 	// admittedAt that of the last submission that it has not refused whole. Each is nil before the first.
 	answeredAt, refusedAt, admittedAt atomic.Pointer[time.Time]
+	// networkRefusedAt is that of the last problem with IsNetworkWide, or nil.
+	networkRefusedAt atomic.Pointer[time.Time]
 	// answeredLateAt is the time of the last response that took more than half of Config.AttemptTimeout, or nil.
 	answeredLateAt atomic.Pointer[time.Time]
 	// failedAt is the time of the last failed attempt, or nil.
@@ -149,8 +153,12 @@ func (c *nodePool) retryWithThrottle(
 			}
 			return nil
 		}
-		if wasRefused && GetCode(err) == CodeOverloaded {
+		// Once a call has met an overload, its other failures are likely to have the same cause.
+		if wasAdmitted = errors.Is(err, ErrPending) || current.hasProgressed; wasRefused && !wasAdmitted {
 			retries.RecordRefusal(current.getRefusedCost(cost), current.startedAt)
+		}
+		if isNetworkWide(err) {
+			retries.RecordService()
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
@@ -188,13 +196,11 @@ func (c *nodePool) retryWithThrottle(
 		if refusalCount == nodeCount || failureCount == c.config.MaxAttempts {
 			return lastErr
 		}
-		// Once a call has met an overload, its other failures are likely to have the same cause.
-		wasAdmitted = errors.Is(err, ErrPending) || current.hasProgressed
 		wasRefused = (wasRefused || GetCode(err) == CodeOverloaded) && !wasAdmitted
 		if wasRefused {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), true)
 			waitBackoff(ctx, retryDelay)
-			retries.Wait(ctx, cost)
+			retries.Wait(ctx, cost, startedAt)
 		} else if failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), false)
 			if c.waitForRetry(ctx, retryDelay, startedAt) {
@@ -274,6 +280,18 @@ func (c *nodePool) selectNextNode(failed *endpoint, failureCount int, err error)
 		nextIndex = behind.aheadIndex
 	}
 	retryIndex, isOverloaded := nextIndex, GetCode(err) == CodeOverloaded
+	if isNetworkWide(err) {
+		failed.networkRefusedAt.Store(new(time.Now()))
+	}
+	if (isOverloaded || errors.Is(err, ErrPending)) && hasHappenedWithin(&failed.networkRefusedAt, failbackInterval) {
+		switch {
+		case failureCount%overloadedAttemptsPerFailover == 0 || (!isOverloaded && failureCount%(maxStalledRepeats+1) == 0):
+			return (nextIndex + rand.IntN(min(max(len(c.endpoints)-1, 1), maxCandidateNodes))) % len(c.endpoints)
+		case isOverloaded:
+			return int(c.preferredIndex.Load())
+		}
+		return failed.index
+	}
 	if isOverloaded {
 		// The refused requests spread over the next nodes that their calls have not tried.
 		candidateCount := min(max(len(c.endpoints)-failureCount, 1), maxCandidateNodes)
@@ -285,9 +303,15 @@ func (c *nodePool) selectNextNode(failed *endpoint, failureCount int, err error)
 		hasHappenedWithin(&failed.admittedAt, failbackInterval) {
 		return retryIndex
 	}
-	c.failbackCheckedAt.Store(new(time.Now()))
-	c.preferredIndex.CompareAndSwap(int32(failed.index), int32(nextIndex))
+	if c.preferredIndex.CompareAndSwap(int32(failed.index), int32(nextIndex)) && failed.index == 0 {
+		c.failbackCheckedAt.Store(new(time.Now()))
+	}
 	return retryIndex
+}
+
+func isNetworkWide(err error) bool {
+	problem, isProblem := errors.AsType[*Problem](err)
+	return isProblem && problem.IsNetworkWide
 }
 
 // isNodeRefusal reports an error that this node will repeat but another may not.

@@ -27,7 +27,7 @@ Windows of half a block were tried first. They left blocks 2% below the floor in
 | With the first two fixes, and the reserve for small members | Yes | 3.8 | 0.4 to 3.3 | 85 | Most got no receipt |
 | With all three | No | 5.1 | 1.2 to 4.9 | 42 | A median of 21 s, and then 6.3 s; a quarter to a third got no receipt |
 
-**The goal of a p99 of 4 s from 10 s after a burst is missed by far.** Five causes remain.
+**The goal of a p99 of 4 s from 10 s after a burst was missed by far.** These five causes were suspected. [The next entry](retries-crowded-out-new-payments.md) found others, and meets the goal.
 
 1. An idle node admits up to 32 MiB, and learns of the overload only from waiting batches. The first three seconds of the burst therefore leave ten blocks of backlog.
 2. A client leaves its node after three slots, and the next node refuses its retry before it looks the ID up. So transfers settle whose receipts nobody fetches, and in the third run clients finished under half of what blocks settled.

@@ -5,6 +5,7 @@ package throttle
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,7 +20,7 @@ const (
 	averagedPeriods = 2
 	// A success after outagePeriods without one ends the limit, because an outage says nothing about capacity.
 	outagePeriods = 2
-	// pollsPerPeriod bounds the sleep of the oldest waiter, since the rate can rise meanwhile.
+	// pollsPerPeriod bounds the sleep of the waiters, since the rate can rise meanwhile.
 	pollsPerPeriod = 100
 )
 
@@ -37,10 +38,11 @@ type Config struct {
 // nothing before the first refusal. It is safe for concurrent use.
 type Throttle struct {
 	config Config
-	// oldestWaiter has an element while a call of Wait is next. A channel serves its senders in order.
-	oldestWaiter chan struct{}
 
 	mutex sync.Mutex
+	// waiters ascend by startedAt. timer passes the last ones, and is nil without any.
+	waiters []*waiter
+	timer   *time.Timer
 	// admittedCost includes the requests that have no answer yet. It was nearly 0 at startedAt.
 	balance, admittedCost, refusedCost           float64
 	updatedAt, startedAt, refusedAt, succeededAt time.Time
@@ -49,13 +51,17 @@ type Throttle struct {
 // New returns a throttle without a limit.
 func New(config Config) *Throttle {
 	now := time.Now()
-	return &Throttle{config: config, oldestWaiter: make(chan struct{}, 1), updatedAt: now, succeededAt: now}
+	return &Throttle{config: config, updatedAt: now, succeededAt: now}
 }
 
 // TryAcquire reports whether a request of cost may be sent now, and then counts it as admitted.
 func (t *Throttle) TryAcquire(cost float64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.tryAcquireLocked(cost)
+}
+
+func (t *Throttle) tryAcquireLocked(cost float64) bool {
 	if t.updateBalance(); t.balance <= 0 {
 		return false
 	}
@@ -66,19 +72,48 @@ func (t *Throttle) TryAcquire(cost float64) bool {
 	return true
 }
 
-// Wait returns once TryAcquire has succeeded or ctx has ended. Waiters pass in order.
-func (t *Throttle) Wait(ctx context.Context, cost float64) {
+type waiter struct {
+	cost      float64
+	startedAt time.Time
+	// passed is closed once cost has been acquired.
+	passed     chan struct{}
+	isCanceled bool
+}
+
+// Wait returns once cost has been acquired or ctx has ended. The waiter whose call has the latest startedAt passes
+// first, so that the backlog of a burst, which is late anyway, does not delay the calls after it.
+func (t *Throttle) Wait(ctx context.Context, cost float64, startedAt time.Time) {
+	added := &waiter{cost: cost, startedAt: startedAt, passed: make(chan struct{})}
+	t.mutex.Lock()
+	index, _ := slices.BinarySearchFunc(t.waiters, startedAt, func(other *waiter, target time.Time) int { return other.startedAt.Compare(target) })
+	t.waiters = slices.Insert(t.waiters, index, added)
+	t.passWaiters()
+	t.mutex.Unlock()
 	select {
-	case t.oldestWaiter <- struct{}{}:
-		defer func() { <-t.oldestWaiter }()
+	case <-added.passed:
 	case <-ctx.Done():
-		return
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		added.isCanceled = true
 	}
-	for ctx.Err() == nil && !t.TryAcquire(cost) {
-		select {
-		case <-time.After(t.config.Period / pollsPerPeriod):
-		case <-ctx.Done():
+}
+
+// passWaiters requires mutex.
+func (t *Throttle) passWaiters() {
+	for ; len(t.waiters) > 0; t.waiters = slices.Delete(t.waiters, len(t.waiters)-1, len(t.waiters)) {
+		newest := t.waiters[len(t.waiters)-1]
+		if !newest.isCanceled && !t.tryAcquireLocked(newest.cost) {
+			break
 		}
+		close(newest.passed)
+	}
+	if len(t.waiters) > 0 && t.timer == nil {
+		t.timer = time.AfterFunc(t.config.Period/pollsPerPeriod, func() {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.timer = nil
+			t.passWaiters()
+		})
 	}
 }
 
@@ -104,6 +139,13 @@ func (t *Throttle) RecordSuccess() {
 		t.refusedCost = 0
 	}
 	t.succeededAt = now
+}
+
+// RecordService records that the receiver works, although it has refused the sender. The time until now is then no outage.
+func (t *Throttle) RecordService() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.succeededAt = time.Now()
 }
 
 // computeDecay returns the weight of a cost of that age.

@@ -63,7 +63,7 @@ func TestFewRefusalsAndAnOutageLeaveNoLimit(t *testing.T) {
 	}
 }
 
-func TestWaitersPassInOrderOrEndWithTheirContext(t *testing.T) {
+func TestNewestWaiterPassesFirstAndOthersEndWithTheirContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limit := New(testConfig)
 		runPeriod(limit, 0)
@@ -73,13 +73,13 @@ func TestWaitersPassInOrderOrEndWithTheirContext(t *testing.T) {
 		passed := make(chan int, 4)
 		for index, ctx := range []context.Context{t.Context(), t.Context(), t.Context(), canceled} {
 			waiters.Go(func() {
-				limit.Wait(ctx, 5)
+				limit.Wait(ctx, 5, time.Unix([]int64{2, 3, 1, 4}[index], 0))
 				passed <- index
 			})
 			synctest.Wait()
 		}
 		waiters.Wait()
-		actual, expected := []int{<-passed, <-passed, <-passed, <-passed}, []int{3, 0, 1, 2}
+		actual, expected := []int{<-passed, <-passed, <-passed, <-passed}, []int{3, 1, 0, 2}
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("the order is %v, expected %v", actual, expected)
 		}
@@ -117,7 +117,7 @@ func TestBacklogLeavesALowRateWithinAFewPeriods(t *testing.T) {
 		}
 		start := time.Now()
 		for range backlogCount {
-			limit.Wait(t.Context(), 1)
+			limit.Wait(t.Context(), 1, time.Now())
 		}
 		if elapsed := time.Since(start); elapsed > maxDuration {
 			t.Fatalf("%d requests took %v, expected at most %v", backlogCount, elapsed, maxDuration)

@@ -120,6 +120,16 @@ func TestClientMarksItsRetryAndStaysWithAnOverloadedNode(t *testing.T) {
 	apitest.AssertEqual(t, "pending transfers by node", pendingCounts, [2]int{2, 1})
 }
 
+func TestClientRetriesAtItsOwnNodeWhileTheNetworkIsOverloaded(t *testing.T) {
+	network, first := startNode(t, apitest.Options{HasCapacity: func(string) bool { return false }})
+	second := network.AddNode(apitest.Options{})
+	first.HasOverloadedNetwork.Store(true)
+	c := network.NewClient(client.Config{URLs: []string{first.URL, second.URL}, MaxAttempts: 2})
+	_, err := c.Submit(t.Context(), network.SignTransfer(0, 3, "refused", 1, 0))
+	apitest.AssertEqual(t, "code", client.GetCode(err), client.CodeOverloaded)
+	apitest.AssertEqual(t, "pending transfers at the second node", second.Ingress.CountPending(), 0)
+}
+
 func TestLargeTransactionIsRefusedByItsFirstItem(t *testing.T) {
 	hasCapacity := func(member string) bool { return member != testnet.FormatMemberName(0) }
 	network, node := startNode(t, apitest.Options{HasCapacity: hasCapacity})

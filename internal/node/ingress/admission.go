@@ -180,7 +180,7 @@ func (in *Ingress) forwardNew(ctx context.Context, submissions group, at apitype
 		case errors.Is(verdict, mempool.ErrNoKeeper):
 			selected[index].problem = errKeeperlessMember
 		case errors.Is(verdict, mempool.ErrFull):
-			selected[index].problem = errMempoolFull
+			selected[index].problem = in.selectOverloadProblem(errMempoolFull)
 		default:
 			return verdict
 		}

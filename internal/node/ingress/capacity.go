@@ -16,6 +16,12 @@ var (
 	errStandingQueue   = apitypes.NewProblem(apitypes.CodeOverloaded, "requests queue on this connection, because they arrive faster than the node reads them")
 )
 
+var errNetworkOverloaded = func() *apitypes.Problem {
+	problem := apitypes.NewProblem(apitypes.CodeOverloaded, "the network gets more transactions than its blocks can take")
+	problem.IsNetworkWide = true
+	return problem
+}()
+
 // maxExcessQueuedBytes may wait for admission beyond what the quota has left.
 const maxExcessQueuedBytes = 256 << 10
 
@@ -43,7 +49,15 @@ func (in *Ingress) AdmitRetry(sample [][]byte, sizeBytes int) error {
 	if ledger.CountsAsOperation(&first) || in.config.Quota.AdmitRetry(string(first.Member), sizeBytes) {
 		return nil
 	}
-	return errNoSpareCapacity
+	return in.selectOverloadProblem(errNoSpareCapacity)
+}
+
+// selectOverloadProblem returns ownProblem, unless all nodes refuse for the same cause.
+func (in *Ingress) selectOverloadProblem(ownProblem *apitypes.Problem) *apitypes.Problem {
+	if in.config.Quota.IsNetworkOverloaded() {
+		return errNetworkOverloaded
+	}
+	return ownProblem
 }
 
 // RefuseQueued returns the problem overloaded for a submission that starts with sample, unless that is an operation.
@@ -74,17 +88,17 @@ func (in *Ingress) CheckCapacity(sample [][]byte, isBulk bool) error {
 		return errQueueFull
 	}
 	if in.countExcessBytes() > maxExcessQueuedBytes && (isBulk || in.queue.hasEqualShare(s.member)) {
-		return errQueueFull
+		return in.selectOverloadProblem(errQueueFull)
 	}
 	in.refuseOverQuota(group{s})
 	refusedCount := 0
 	for index := range s.transactions {
-		if s.transactions[index].problem == errMempoolFull {
+		if problem := s.transactions[index].problem; problem != nil && problem.Code == apitypes.CodeOverloaded {
 			refusedCount++
 		}
 	}
 	if refusedCount > 0 && (isBulk || refusedCount == len(sample)) {
-		return errMempoolFull
+		return in.selectOverloadProblem(errMempoolFull)
 	}
 	return nil
 }
@@ -111,7 +125,7 @@ func (in *Ingress) refuseOverQuota(submissions group) {
 	})
 	if len(transactions) > 0 {
 		in.config.Quota.RecordRefusal()
-		in.refuseUnlessFinal(transactions, digests, errMempoolFull)
+		in.refuseUnlessFinal(transactions, digests, in.selectOverloadProblem(errMempoolFull))
 	}
 }
 

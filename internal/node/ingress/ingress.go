@@ -47,6 +47,7 @@ type Quota interface {
 	HasCapacity(member []byte) bool
 	RecordRefusal()
 	AdmitRetry(member string, sizeBytes int) bool
+	IsNetworkOverloaded() bool
 }
 
 // KeeperlessMembers is implemented by mempool.KeeperlessMembers.

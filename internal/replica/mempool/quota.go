@@ -155,7 +155,15 @@ func (q *Quota) RecordRefusal() {
 func (q *Quota) AdmitRetry(member string, sizeBytes int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.retries.admitRetry(member, sizeBytes, q.isBehind())
+	return q.retries.admitRetry(member, sizeBytes, q.isBehind(), float64(q.getTipAge())/float64(q.ctx.Slot))
+}
+
+// IsNetworkOverloaded reports whether the blocks' budget, and not this node, causes the refusals. Another node would refuse too,
+// and a member's transactions cost every validator more if they enter through another node than its own.
+func (q *Quota) IsNetworkOverloaded() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return (q.network.GetReachedBudgetBytes() > 0 || q.retries.followsBudget) && !q.network.IsCatchingUp()
 }
 
 // isBelowLimit requires mutex.
@@ -301,6 +309,7 @@ func (q *Quota) adjustLimit(load blockLoad) {
 		admittedBytes: q.admittedBytes, deliveredBytes: q.deliveredBytes, lateBytes: load.lateBytes,
 		blockBytes: q.ctx.LastBlockBytes, networkBytes: q.networkBytes,
 		wasFull: q.wasFull, wasCongested: wasCongested, isLate: isLate, endsStall: endsStall,
+		isAtBudget: q.network.GetReachedBudgetBytes() > 0,
 	})
 	isOverloaded := q.wasFull || q.overloadBlockCount > 0 || q.delay.overloadBlockCount > 0
 	q.stall.recordBlock(endsStall || !q.hasFinalized, load.peakBlockBytes, isOverloaded)

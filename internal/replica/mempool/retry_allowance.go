@@ -21,6 +21,10 @@ const (
 	idleBlockBytes, smallBlockBytes = 256 << 10, 3 << 19
 	// A block is timely if it leaves at most maxLateRatio of a slot's transactions late.
 	maxLateRatio = 1.0 / 64
+	// The limit is released over pacingSlots. At once, it would fill the links, and delay the new requests of that moment.
+	pacingSlots = 3.0 / 4
+	// A request that exceeds the limit delays the next one by at most maxDebtSlots.
+	maxDebtSlots = 4
 )
 
 // retryAllowance gives the retries of refused requests only the capacity that new requests leave. The backlog of a
@@ -34,6 +38,10 @@ type retryAllowance struct {
 	// limitBytes bounds usedBytes, which has the retries since the last block.
 	limitBytes int
 	usedBytes  fairshare.Counter
+	// debtBytes is what earlier slots' last retries have taken beyond the limit, which can be less than one request.
+	debtBytes int
+	// followsBudget says that blocks were at their budget in the overload.
+	followsBudget bool
 	// The counts are of consecutive blocks.
 	overloadedBlockCount, timelyBlockCount, idleBlockCount int
 }
@@ -47,19 +55,22 @@ type slotSummary struct {
 	wasFull, wasCongested, endsStall bool
 	// isLate says that the second block was final later than usual.
 	isLate bool
+	// isAtBudget says that it has left batches waiting, which every validator sees.
+	isAtBudget bool
 }
 
 // admitRetry charges a retry of member, if it fits. A small member's fits even after a large one has used the limit.
-func (a *retryAllowance) admitRetry(member string, sizeBytes int, isBehind bool) bool {
+// The last block is tipAgeSlots old.
+func (a *retryAllowance) admitRetry(member string, sizeBytes int, isBehind bool, tipAgeSlots float64) bool {
 	if a.capacityBytes == 0 {
 		return true
 	}
 	shareBytes := int(minRetryRatio * float64(a.limitBytes) / float64(a.usedBytes.CountMembers()+1))
-	limitBytes := a.limitBytes
+	limitBytes := int(float64(a.limitBytes)*min(tipAgeSlots/pacingSlots, 1)) + 1
 	if isBehind {
 		limitBytes = a.getMinLimitBytes()
 	}
-	if a.usedBytes.GetTotal() >= limitBytes && a.usedBytes.GetAmount(member)+sizeBytes > shareBytes {
+	if a.debtBytes+a.usedBytes.GetTotal() >= limitBytes && a.usedBytes.GetAmount(member)+sizeBytes > shareBytes {
 		a.idleBlockCount = -1
 		return false
 	}
@@ -73,15 +84,24 @@ func (a *retryAllowance) getMinLimitBytes() int { return int(minRetryRatio*a.cap
 func (a *retryAllowance) renewLimit(slot slotSummary) {
 	newBytes := max(slot.admittedBytes-a.usedBytes.GetTotal(), 0)
 	retriedBytes := a.usedBytes.GetTotal()
-	isUsed := 4*retriedBytes >= 3*a.limitBytes
+	isUsed := 4*(a.debtBytes+retriedBytes) >= 3*a.limitBytes
+	a.debtBytes = min(max(a.debtBytes+retriedBytes-a.limitBytes, 0), maxDebtSlots*a.limitBytes)
 	a.usedBytes = fairshare.Counter{}
+	if slot.isAtBudget {
+		slot.wasFull, slot.wasCongested = true, true
+	}
 	if a.idleBlockCount++; !slot.wasFull {
 		a.overloadedBlockCount = 0
 	} else if a.idleBlockCount = 0; slot.wasCongested {
 		a.overloadedBlockCount++
 	}
-	// If all nodes apply growth to their retries, the next block has at most half the size of the overload's.
-	growth := min(float64(max(smallBlockBytes, a.fullBlockBytes/2))/float64(max(slot.blockBytes, 1)), 2)
+	// If all nodes apply growth to their retries, the next block has at most safeBlockBytes. Unlike full links
+	// or cores, a budget delays nothing before it is reached.
+	safeBlockBytes := max(smallBlockBytes, a.fullBlockBytes/2)
+	if a.followsBudget {
+		safeBlockBytes = max(safeBlockBytes, a.fullBlockBytes*7/8)
+	}
+	growth := min(float64(safeBlockBytes)/float64(max(slot.blockBytes, 1)), 2)
 	grownBytes := float64(newBytes) + growth*float64(retriedBytes)
 	switch {
 	case slot.endsStall || a.idleBlockCount >= minIdleBlocks:
@@ -89,7 +109,7 @@ func (a *retryAllowance) renewLimit(slot slotSummary) {
 	case slot.wasFull && slot.wasCongested && a.overloadedBlockCount >= minOverloadedBlocks:
 		// The allowance itself can have kept the last blocks small.
 		a.capacityBytes, a.timelyBlockCount = max(float64(slot.deliveredBytes), capacityDecay*a.capacityBytes, 1), 0
-		a.fullBlockBytes = slot.networkBytes
+		a.fullBlockBytes, a.followsBudget = slot.networkBytes, a.followsBudget || slot.isAtBudget
 		a.targetBytes = initialLoadRatio * a.capacityBytes
 	case float64(slot.lateBytes) > maxLateRatio*float64(slot.admittedBytes):
 		a.targetBytes, a.timelyBlockCount = max(reductionFactor*a.targetBytes, float64(newBytes)), 0

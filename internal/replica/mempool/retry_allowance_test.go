@@ -11,7 +11,7 @@ var overloadedSlot = slotSummary{
 
 // offerRetries returns how much of twice the capacity a admits.
 func offerRetries(a *retryAllowance, isBehind bool) (admittedBytes int) {
-	for admittedBytes < 2*testCapacityBytes && a.admitRetry("flood", testRetryBytes, isBehind) {
+	for admittedBytes < 2*testCapacityBytes && a.admitRetry("flood", testRetryBytes, isBehind, 1) {
 		admittedBytes += testRetryBytes
 	}
 	return admittedBytes
@@ -52,12 +52,12 @@ func TestRetriesGetWhatNewRequestsLeave(t *testing.T) {
 	const newBytes = testCapacityBytes / 6
 	a := newOverloadedAllowance()
 	retryBytes := checkRetries(t, a, "during the overload", 0.12, 0.13)
-	if !a.admitRetry("small", testRetryBytes, false) {
+	if !a.admitRetry("small", testRetryBytes, false, 1) {
 		t.Fatal("one member's retries exclude another's")
 	}
 	a.renewLimit(slotSummary{blockBytes: testBlockBytes, admittedBytes: newBytes + retryBytes})
-	if admittedBytes := offerRetries(a, true); admittedBytes != retryBytes {
-		t.Fatalf("a node that is behind admits %d bytes of retries, expected %d", admittedBytes, retryBytes)
+	if admittedBytes := offerRetries(a, true); admittedBytes != retryBytes-2*testRetryBytes {
+		t.Fatalf("a node that is behind admits %d bytes of retries, expected %d minus the two beyond the last limit", admittedBytes, retryBytes)
 	}
 	retryBytes += checkRetries(t, a, "beyond the minimum after the overload", 0.36, 0.39)
 	a.renewLimit(slotSummary{blockBytes: testBlockBytes, admittedBytes: newBytes + retryBytes, lateBytes: testCapacityBytes / 20})
@@ -110,5 +110,52 @@ func TestRetriesFillHalfOfTheOverloadsBlockWithinAFewBlocks(t *testing.T) {
 	}
 	if ratio := float64(nodeCount*retryBytes) / fullBlockBytes; ratio < 0.49 || ratio > 0.52 {
 		t.Fatalf("the retries fill %.2f of the overload's block, expected half", ratio)
+	}
+}
+
+// Each node's allowance is smaller than one request, and the nodes themselves have refused nothing.
+func TestRetriesOfManyNodesStayBelowTheBudget(t *testing.T) {
+	const nodeCount, budgetBytes, requestBytes, blockCount = 400, 4_000_000, 5000, 20
+	allowances := make([]retryAllowance, nodeCount)
+	slot := slotSummary{isAtBudget: true, deliveredBytes: budgetBytes / nodeCount, networkBytes: budgetBytes, blockBytes: budgetBytes}
+	runSlot := func(newBytes int) (retriedBytes int) {
+		for index := range allowances {
+			a := &allowances[index]
+			slot.admittedBytes = newBytes + a.usedBytes.GetTotal()
+			for a.renewLimit(slot); a.capacityBytes > 0 && a.admitRetry("member", requestBytes, false, 1); {
+				retriedBytes += requestBytes
+			}
+		}
+		return retriedBytes
+	}
+	for range minOverloadedBlocks {
+		runSlot(budgetBytes / nodeCount)
+	}
+	retriedBytes := 0
+	for range blockCount {
+		retriedBytes += runSlot(budgetBytes / nodeCount)
+	}
+	if ratio := float64(retriedBytes) / blockCount / budgetBytes; ratio < 0.1 || ratio > 0.15 {
+		t.Errorf("retries take %.2f of the budget in the overload, expected an eighth", ratio)
+	}
+	slot.isAtBudget, retriedBytes = false, 0
+	for range blockCount {
+		slot.blockBytes = runSlot(0)
+		retriedBytes += slot.blockBytes
+	}
+	if ratio := float64(retriedBytes) / blockCount / budgetBytes; ratio < 0.8 || ratio > 1 {
+		t.Errorf("retries take %.2f of the budget after the overload, expected 0.8 to 1", ratio)
+	}
+}
+
+func TestAllowanceIsReleasedOverTheSlot(t *testing.T) {
+	a := newOverloadedAllowance()
+	a.renewLimit(slotSummary{blockBytes: testBlockBytes})
+	for _, ratio := range []float64{0.25, 0.5, 1} {
+		for a.admitRetry("flood", testRetryBytes, false, ratio*pacingSlots) {
+		}
+		if usedRatio := float64(a.usedBytes.GetTotal()) / float64(a.limitBytes); usedRatio < ratio || usedRatio > ratio+0.01 {
+			t.Errorf("retries have used %.2f of the limit, expected %.2f", usedRatio, ratio)
+		}
 	}
 }

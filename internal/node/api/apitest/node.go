@@ -59,13 +59,14 @@ type Node struct {
 	// Stop shuts down the server.
 	Stop func()
 	// IsSkippingBlocks hides new blocks from the pending table, as a snapshot sync does.
-	IsSkippingBlocks atomic.Bool
-	ForkReport       atomic.Pointer[types.ForkReport]
-	RefusesRetries   atomic.Bool
-	HasSynced        atomic.Bool
-	SuspectedHeight  atomic.Uint64
-	PeerHeight       atomic.Uint64
-	MayHaveLowerFork atomic.Bool
+	IsSkippingBlocks     atomic.Bool
+	ForkReport           atomic.Pointer[types.ForkReport]
+	RefusesRetries       atomic.Bool
+	HasOverloadedNetwork atomic.Bool
+	HasSynced            atomic.Bool
+	SuspectedHeight      atomic.Uint64
+	PeerHeight           atomic.Uint64
+	MayHaveLowerFork     atomic.Bool
 
 	network        *Network
 	options        Options
@@ -216,6 +217,9 @@ func (*Node) RecordRefusal() {}
 
 // AdmitRetry implements ingress.Quota.
 func (n *Node) AdmitRetry(string, int) bool { return !n.RefusesRetries.Load() }
+
+// IsNetworkOverloaded implements ingress.Quota.
+func (n *Node) IsNetworkOverloaded() bool { return n.HasOverloadedNetwork.Load() }
 
 // CallPeers implements ingress.Node.
 func (n *Node) CallPeers(_ context.Context, requests []ingress.PeerRequest) (replies [][]byte, _ error) {
