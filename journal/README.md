@@ -273,6 +273,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [An interrupted primary waits while its standby is down](interrupted-primary-without-its-standby.md)
 - [Validators that have changed hosts still count as pairs](moved-hosts-count-as-pairs.md)
 - [Leaders of 6412435f list no partner](old-leaders-list-no-partner.md)
+- [A pair with one upgraded host stopped a mass restart](half-upgraded-pair.md)
 - [The manual let an operator end a pair during a wait](pair-ended-during-a-wait.md)
 - [Failover pairs with a third of the stake](pairs-with-a-third.md)
 - [A relayed standby counted as validator 0](relayed-standby-counted-as-validator-zero.md)

@@ -125,6 +125,19 @@ func TestPairTakesPartInAMassRestartOfLeadersWithoutPairNotices(t *testing.T) {
 	})
 }
 
+// The standby sends no pair notices, like a node of 6412435f.
+func TestPairTakesPartInAMassRestartWithAStandbyWithoutPairNotices(t *testing.T) {
+	knownissue.ExpectFailure(t, "A pair with one upgraded host can stop a mass restart.", "no finality within", func(t *testing.T) {
+		s := startScript(t, Config{Stakes: EqualStakes(4)})
+		s.Drop(func(m *Message) bool {
+			return m.Kind == wire.KindPairNotice && m.From.Node == 0 && m.From != s.Hosts[0]
+		})
+		s.registerPairs(0)
+		rebootHosts(s.Hosts[1:4])
+		s.requireFinalityWithin(finalityDeadline)
+	})
+}
+
 func TestConfirmationWaivesTheAbsentPartnerForOneEra(t *testing.T) {
 	runForPairKinds(t, EqualStakes(4), []types.NodeID{0}, func(s *Script, standbys []*Host) {
 		primary := s.Hosts[0]
