@@ -14,4 +14,7 @@ The excuses for version 4 are gone: stale reads, missing reserved amounts, lost 
 - After a power cut, a pair with one upgraded host did not count for the mass restart that needed it. That is by design, but the old nodes showed no wait, so the driver confirmed none and finality stopped for good.
   The upgraded nodes name the wait, and the old ones still show their confirmation codes. The driver now reads both, and the changelog says so.
 
+Runs of 8 and 10 minutes then had no wrong answer, with 21 and 33 faults among both releases. They missed the deadline of finality twice and once, on cores with over ten runnable threads each.
+Both misses of the first run followed the stop of a pair's active host, but 37 failovers in another run had no gap above 1.1 s.
+
 An upgraded `pay` and upgraded gateways pay while the network has version 5. `TestVersion5NetworkUpgradesUnderLoad` keeps that for `pay`.
