@@ -10,3 +10,7 @@ Only yielding ended that delay. Here the replacing incarnation had ended, and it
 **Fix.** The delay ends once the process reaches its partner, because one of the two then yields.
 
 **Test.** `TestTwiceReplacedPrimaryRegistersAtOnceBesideItsStandby`.
+
+**The same count never ended.** Reading this code again showed that a registered process kept its count for good. So a second takeover, however much later, delayed a returning primary by 16 blocks
+if the standby had failed meanwhile, and a third by 64. The count now also ends while a registered process reaches its partner. `TestEarlierTakeoversDoNotDelayTheReturnOfAPrimary` shows it.
+The registration of an ended incarnation can still replace a process once, which then registers again in the next block.

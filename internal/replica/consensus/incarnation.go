@@ -375,7 +375,9 @@ func (i *incarnation) recordDisplacement(mustYield bool) {
 	_, hasPartner := i.pair.findPartner()
 	switch own := i.signerState.ID; {
 	case i.IsRegistered():
-		i.registeredID = own
+		if i.registeredID = own; hasPartner {
+			i.displacedCount = 0
+		}
 	case mustYield || hasPartner:
 		i.registeredID, i.displacedCount, i.requestHeight = types.IncarnationID{}, 0, 0
 	case slices.Contains(i.requestedIDs, i.findOwnValidator().Incarnation.ID):

@@ -405,3 +405,21 @@ func TestTwiceReplacedPrimaryRegistersAtOnceBesideItsStandby(t *testing.T) {
 	standby.Start()
 	s.requireActiveWithin(finalityTarget, s.Hosts[:1])
 }
+
+// Each time, the standby takes over and fails before the primary returns. The hosts reach each other in between.
+func TestEarlierTakeoversDoNotDelayTheReturnOfAPrimary(t *testing.T) {
+	s := startScript(t, Config{})
+	primary, standby := s.Hosts[0], s.registerPairs(0)[0]
+	for range 3 {
+		heal := s.Isolate(primary)
+		s.WaitForRole(peers.RoleActive, standby)
+		standby.CutPower()
+		s.RunFor(ackTimeout + Slot)
+		heal()
+		s.WaitForRole(peers.RoleRecovering, primary)
+		s.requireActiveWithin(finalityTarget, s.Hosts[:1])
+		standby.Start()
+		s.WaitForRole(peers.RoleStandby, standby)
+		s.WaitForBlocks(2, s.Hosts...)
+	}
+}
