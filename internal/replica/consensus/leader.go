@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"marlowe.example/marrow/internal/base/assert"
@@ -45,6 +47,8 @@ type leaderState struct {
 	// sentProposal is the encoded proposal, once it has been sent at sentAt.
 	sentProposal []byte
 	sentAt       time.Duration
+	// pairInstances has the instance of each pair that has last got sentProposal.
+	pairInstances map[types.NodeID]wire.Peer
 	// repeatInterval is zero until the leader has asked for signatures.
 	repeatAt, repeatInterval time.Duration
 }
@@ -61,6 +65,7 @@ func (l *leader) enterView() {
 func (l *leader) advance(canPropose bool, failedViewCount int, isProofPending func() bool) *verified.Proposal {
 	state := l.state
 	l.repeatVoteRequest()
+	l.repeatProposalToPairs()
 	if !l.Peers.IsSelf(l.turn.Leader) || !canPropose || l.status.GetHighestRound() >= l.turn.View.Round() {
 		return nil
 	}
@@ -175,6 +180,11 @@ func (l *leader) sendProposal() *verified.Proposal {
 	l.collection.collectView(proposal)
 	l.state.sentProposal, l.state.sentAt = codec.Encode(proposal), l.ctx.Elapsed()
 	l.Peers.Broadcast(wire.KindProposal, l.state.sentProposal)
+	l.state.pairInstances = map[types.NodeID]wire.Peer{}
+	for _, node := range l.Peers.Pairs.ListPairs() {
+		instance, _ := l.Peers.Pairs.FindInstance(node)
+		l.state.pairInstances[node] = instance.Peer
+	}
 	l.scheduleRepeat(2 * l.ctx.Tuning().Views.RoundDelay)
 	return checked
 }
@@ -185,6 +195,19 @@ func (l *leader) repeatProposal(peer wire.Peer) {
 	isRecent := l.state != nil && l.state.sentProposal != nil && l.ctx.Elapsed()-l.state.sentAt < l.ctx.Slot
 	if isRecent && l.isFenced() && l.status.GetHighestRound() < l.turn.View.Round() {
 		l.ctx.Send(peer, wire.KindProposal, l.state.sentProposal)
+	}
+}
+
+// repeatProposalToPairs sends the proposal to a host that has taken its partner's place since.
+func (l *leader) repeatProposalToPairs() {
+	if len(l.state.pairInstances) == 0 {
+		return
+	}
+	for _, node := range slices.Sorted(maps.Keys(l.state.pairInstances)) {
+		if instance, isFound := l.Peers.Pairs.FindInstance(node); isFound && instance.Peer != l.state.pairInstances[node] {
+			l.state.pairInstances[node] = instance.Peer
+			l.repeatProposal(instance.Peer)
+		}
 	}
 }
 

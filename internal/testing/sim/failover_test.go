@@ -423,3 +423,28 @@ func TestEarlierTakeoversDoNotDelayTheReturnOfAPrimary(t *testing.T) {
 		s.WaitForBlocks(2, s.Hosts...)
 	}
 }
+
+// The permit needs the pair, whose primary fails while the proposal is on its way. That lists the standby.
+func TestStandbyThatTakesOverGetsTheCurrentProposal(t *testing.T) {
+	s := startScript(t, Config{Stakes: []uint64{40, 26, 26, 8}})
+	primary := s.Hosts[0]
+	s.registerPairs(0)
+	undo := s.DropLeaderMessages()
+	rebootHosts(s.Hosts[3:4])
+	s.WaitForView(primary.View()+3, s.Hosts[:4]...)
+	undo()
+	var view types.View
+	s.Drop(func(m *Message) bool {
+		if m.Kind == wire.KindProposal && m.To == primary {
+			view = m.From.View()
+		}
+		return m.Kind == wire.KindProposal && (m.To == primary || m.From == primary)
+	})
+	s.WaitWithin(stepTimeout, "proposal", func() bool { return view != 0 })
+	primary.Kill()
+	s.requireFinalityWithin(finalityTarget)
+	s.WaitForAll(s.Hosts[1:2], "finality", func(h *Host) bool { return h.Height() == s.Height() })
+	if finalView := s.Hosts[1].Replica().Chain.Finality().LastLink().View(); finalView != view {
+		t.Errorf("the block became final in view %d, expected %d", finalView, view)
+	}
+}

@@ -1,0 +1,14 @@
+# A host that took over during a view never got its proposal
+
+**Found by** seed 533 of `TestRandomFailovers`, with the [second fix of slow signers](long-limits-for-a-failed-view.md). A mass restart's view stayed open for 6 slots.
+
+**Cause.** A leader sends its proposal to one instance of each key, and repeats it only on a new connection. The hosts of a needed pair changed roles 0.6 s after it.
+The new signer reported being slow, so the view also had the longer limits.
+
+**Fix.** For a slot after its proposal, the leader sends it to each pair's instance that becomes the preferred one. A majority permit or a mass restart lists that host already.
+
+**Limit.** A validator that reports being slow, and never approves, still holds its view for 6 slots if the permit needs it. No leader can tell that from a slow write.
+
+**Cost.** One pass over the connected pairs in each step of a leader.
+
+**Test.** `TestStandbyThatTakesOverGetsTheCurrentProposal`.
