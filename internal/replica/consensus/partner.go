@@ -45,9 +45,10 @@ func (e *Engine) requestPartnerApproval(approval protocol.PartnerApproval) {
 
 // isPartnerSlow makes the process report being slow, so that a mass restart that needs it gets longer limits. A
 // missing answer does not count, because the partner may refuse the view, which must then end in time.
+// A standby repeats nothing, or the two hosts would keep repeating each other.
 func (e *Engine) isPartnerSlow() bool {
 	partner, _ := e.incarnation.pair.findPartner()
-	return e.hasAwaitedPartner && partner.IsSlow
+	return e.Peers.Role().CanVote() && e.hasAwaitedPartner && partner.IsSlow
 }
 
 func (e *Engine) handlePartnerApproval(sender wire.Peer, approval *protocol.PartnerApproval) {

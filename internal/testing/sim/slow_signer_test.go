@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
@@ -45,4 +47,23 @@ func TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner(t *testing.T) {
 // Only the leader can tell a lost proposal or a refusal from a slow approval.
 func TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner(t *testing.T) {
 	failViewBesideSlowSigner(t, func(*Host) bool { return true }).requireFinalityWithin(finalityTarget)
+}
+
+// Each host has waited for the other in a mass restart, and the store of one has been slow for a while.
+func TestHostsOfAPairDoNotRepeatEachOthersReportOfBeingSlow(t *testing.T) {
+	s := startScript(t, Config{})
+	pair := append(s.registerPairs(0), s.Hosts[0])
+	s.DropKinds(wire.KindShares)
+	rebootHosts(slices.Concat(pair, s.Hosts[1:3]))
+	s.RunFor(8 * Slot)
+	if !pair[0].HasRole(peers.RoleRecovering) {
+		slices.Reverse(pair)
+	}
+	store := pair[0].getStore()
+	store.Delay, store.delayEndsAt = 3*Slot, s.Elapsed()+12*Slot
+	s.WaitForRole(peers.RoleRecovering, pair[1])
+	s.RunFor(store.delayEndsAt + 16*Slot - s.Elapsed())
+	if s.Hosts[3].Replica().Peers.Detector.ListSlowSigners().Has(0) {
+		t.Error("the pair still reports being slow 16 slots after the repair of its store")
+	}
 }
