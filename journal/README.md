@@ -43,6 +43,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The vote index](vote-index.md)
 - [How evidence and stray votes reach a block](evidence-dissemination.md)
 - [Floods by an offender](stray-vote-floods.md)
+- [Vote checks filled narrow links](vote-checks-filled-narrow-links.md)
 - [Finding a fork](fork-detection.md)
 - [Proofs that skip eras](skipping-eras.md)
 - [Checkpoints that nodes and clients keep](trusted-checkpoints.md)
@@ -196,6 +197,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The third record check of version 5](third-record-check-of-version-5.md)
 - [The fourth record check of version 5](fourth-record-check-of-version-5.md)
 - [Seeds with failovers](failover-seeds.md)
+- [Checks of the simulator that had been weakened](restored-simulator-checks.md)
 
 ## Single bugs
 
@@ -274,6 +276,8 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Validators that have changed hosts still count as pairs](moved-hosts-count-as-pairs.md)
 - [Leaders of 6412435f list no partner](old-leaders-list-no-partner.md)
 - [A pair with one upgraded host stopped a mass restart](half-upgraded-pair.md)
+- [A slow primary yielded to a standby that nobody could register](slow-primary-yielded-in-a-mass-restart.md)
+- [A host that took over during a view never got its proposal](standby-missed-the-proposal.md)
 - [The manual let an operator end a pair during a wait](pair-ended-during-a-wait.md)
 - [Failover pairs with a third of the stake](pairs-with-a-third.md)
 - [A relayed standby counted as validator 0](relayed-standby-counted-as-validator-zero.md)
