@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"marlowe.example/marrow/internal/operator/devnet"
+	"marlowe.example/marrow/internal/testing/prerequisite"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -122,7 +123,7 @@ func delayOpenCalls(t *testing.T, pattern string, f *fault) (waitForRelease func
 			}
 		}
 		if err := acquireLease(); err != nil {
-			t.Skipf("the file system gives no lease on %s: %v", path, errors.Join(err, file.Close()))
+			prerequisite.Skipf(t, "the file system gives no lease on %s: %v", path, errors.Join(err, file.Close()))
 		}
 		holders.Go(func() {
 			defer file.Close()
