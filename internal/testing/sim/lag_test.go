@@ -60,9 +60,15 @@ func (s *lagScript) offerLoad(offeredBytes, slotCount int) int {
 
 // The slow validators carry less than half of the peak.
 func TestOutageAfterAPeakDoesNotStopFinality(t *testing.T) {
-	for name, limits := range map[string]Limits{"cores": {CoreCount: 0.004}, "links": {LinkBitsPerSecond: 1.5e6}} {
+	for name, limits := range map[string]Limits{
+		"cores": {CoreCount: 0.004}, "links": {LinkBitsPerSecond: 1.5e6}, "disks": {DiskBytesPerSecond: 200e3},
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := startLagScript(t, Config{})
+			var config Config
+			if limits.DiskBytesPerSecond > 0 {
+				config.Hardware = &Hardware{Directory: t.TempDir()}
+			}
+			s := startLagScript(t, config)
 			for _, h := range s.slowHosts {
 				h.Limits = limits
 			}
