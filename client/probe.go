@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ const (
 	// A probe asks maxComparedNodes of the next maxCandidateNodes for a block that its node lacks.
 	maxCandidateNodes = 8
 	maxComparedNodes  = 3
+	// In a stall, a node whose answers wait for a core is probed once per queueingsPerProbe such waits, and at
+	// least once per maxStalledProbeInterval.
+	queueingsPerProbe       = 32
+	maxStalledProbeInterval = 4 * time.Second
 )
 
 var errNodeSilent = errors.New("node does not answer liveness probes")
@@ -47,6 +52,9 @@ type probeCache struct {
 	// height is what the node had finalized at probedAt. It was last seen to rise at advancedAt.
 	height               uint64
 	probedAt, advancedAt time.Time
+	// latencies are those of the last two statuses, and minLatency is the lowest of all.
+	latencies  [2]time.Duration
+	minLatency time.Duration
 	// isNetworkStalled is set while the node's next block is overdue and no other node has it.
 	isNetworkStalled atomic.Bool
 }
@@ -58,7 +66,9 @@ func (c *nodePool) checkNode(node *endpoint) error {
 	defer node.probe.mutex.Unlock()
 	if time.Now().After(node.probe.validUntil) {
 		validity, verdict := c.probeNode(node)
-		validity = min(max(validity, probeInterval/2), maxProbeInterval)
+		if validity = max(validity, probeInterval/2); !node.probe.isNetworkStalled.Load() {
+			validity = min(validity, maxProbeInterval)
+		}
 		node.probe.validUntil, node.probe.verdict = time.Now().Add(validity), verdict
 	}
 	return node.probe.verdict
@@ -79,12 +89,28 @@ func (p *probeCache) recordStatus(status *Status, slot time.Duration) time.Durat
 	return max(remaining, min(remaining+slot, slot-time.Since(p.advancedAt)))
 }
 
+func (p *probeCache) recordLatency(latency time.Duration) {
+	p.latencies, p.minLatency = [2]time.Duration{latency, p.latencies[0]}, min(cmp.Or(p.minLatency, latency), latency)
+}
+
+// planStalledProbe returns how many nodes a probe compares, and the time until the next one, while the next block is overdue.
+// All clients probe during a stall, and must not prolong it. One late status may only have lost a packet.
+func (p *probeCache) planStalledProbe(overdue, slot time.Duration) (comparedCount int, interval time.Duration) {
+	queueing := min(p.latencies[0], p.latencies[1]) - p.minLatency
+	interval = min(queueingsPerProbe*queueing, max(overdue, maxProbeInterval), maxStalledProbeInterval)
+	if isLongStall := overdue > slot*2/3; isLongStall || interval >= maxProbeInterval {
+		return 1, max(interval, maxProbeInterval)
+	}
+	return maxComparedNodes, min(max(interval, slot/8), maxProbeInterval)
+}
+
 // probeNode also returns the time until the node's next block is overdue.
 func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict error) {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	isNetworkStalled := false
 	defer func() { node.probe.isNetworkStalled.Store(isNetworkStalled) }()
+	startedAt := time.Now()
 	status, err := c.fetchProbedStatus(ctx, node)
 	if err != nil {
 		if hasAnswered := GetCode(err) != "" || errors.Is(err, ErrInvalidResponse); hasAnswered {
@@ -99,6 +125,7 @@ func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict er
 		}
 		return maxProbeInterval, errNodeSilent
 	}
+	node.probe.recordLatency(time.Since(startedAt))
 	slot := time.Duration(status.SlotMilliseconds) * time.Millisecond
 	if c.config.Genesis != nil {
 		slot = c.config.Genesis.SlotDuration()
@@ -114,11 +141,7 @@ func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict er
 		// The node is only busy, and copies of its transactions would add to every node's load.
 		minHeight++
 	}
-	comparedCount, interval := maxComparedNodes, slot/8
-	if isLongStall := -validity > slot*2/3; isLongStall {
-		// All clients probe during a stall, and must not prolong it.
-		comparedCount, interval = 1, maxProbeInterval
-	}
+	comparedCount, interval := node.probe.planStalledProbe(-validity, slot)
 	behind := c.findNodeAhead(node, minHeight, comparedCount)
 	if isNetworkStalled = behind == nil; isNetworkStalled {
 		return interval, nil

@@ -25,3 +25,25 @@ func TestLateBlockPostponesTheNextProbeUnlessPeersAreAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledProbesSlowDownWhileStatusesQueue(t *testing.T) {
+	const slot, ms = 2 * time.Second, time.Millisecond
+	for name, test := range map[string]struct {
+		latencies                 []time.Duration
+		overdue, expectedInterval time.Duration
+		expectedCount             int
+	}{
+		"distant_node":      {[]time.Duration{80 * ms, 80 * ms, 80 * ms}, slot / 4, slot / 8, maxComparedNodes},
+		"one_lost_packet":   {[]time.Duration{ms, ms, 300 * ms}, 5 * slot, maxProbeInterval, 1},
+		"queue_short_stall": {[]time.Duration{ms, 300 * ms, 300 * ms}, slot / 4, maxProbeInterval, 1},
+		"queue_long_stall":  {[]time.Duration{ms, 300 * ms, 300 * ms}, 5 * slot, maxStalledProbeInterval, 1},
+	} {
+		var cache probeCache
+		for _, latency := range test.latencies {
+			cache.recordLatency(latency)
+		}
+		if count, interval := cache.planStalledProbe(test.overdue, slot); count != test.expectedCount || interval != test.expectedInterval {
+			t.Errorf("%s: compares %d nodes per %v, expected %d per %v", name, count, interval, test.expectedCount, test.expectedInterval)
+		}
+	}
+}

@@ -85,6 +85,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Retries under overload](retry-storms.md)
 - [Crowded hosts](crowded-hosts.md)
 - [Networks that are short of CPU time](short-of-cpu-time.md)
+- [Failed dials and the checks of pairs prolonged an overload](failed-dials-and-pair-checks.md)
 - [The backlog beyond the budget kept the network slow](backlog-beyond-the-budget.md)
 - [Retries crowded out new payments among 640](retries-crowded-out-new-payments.md)
 - [A busy member's node filled its uplink](busy-member-fills-its-uplink.md)

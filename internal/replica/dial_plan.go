@@ -74,7 +74,8 @@ func (r *Replica) advanceWidening() int {
 	if height := r.Chain.Registry().Height; height != state.height {
 		state.height, state.heightAt = height, now
 	}
-	isCatchUpLate := now >= values.Fencing.ClaimTimeout && r.Peers.IsSyncing()
+	// A node that is importing proven blocks has a source, and handshakes would only delay it.
+	isCatchUpLate := now >= values.Fencing.ClaimTimeout && r.Peers.IsSyncing() && !r.Consensus.IsBehind()
 	if isCatchUpLate || r.Syncer.ArePeersMissingBodies() || now-state.heightAt >= values.Topology.WideningDelay {
 		state.credit += (now - state.updatedAt) / (1 + r.Context.GetLag()/values.Peers.LagPerThread)
 	} else {

@@ -1,10 +1,12 @@
 package p2p
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
 	"reflect"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,16 +20,9 @@ import (
 )
 
 const (
-	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%.
+	// The backoff doubles for maxEagerAttempts attempts, up to 0.8 s ± 25%. Retries also need the retryBudget, unless they are urgent.
 	initialBackoff   = 100 * time.Millisecond
 	maxEagerAttempts = 3
-
-	// Further attempts are background dials. One starts per
-	// backgroundDialInterval, so their cost does not depend on the size of the network.
-	backgroundDialInterval = 200 * time.Millisecond
-	// recoveryPeriod is how long all attempts are eager after a failed address has answered,
-	// which indicates a healed partition.
-	recoveryPeriod = 3 * time.Second
 
 	// minStableDuration is the lifetime from which a connection resets the backoff when it closes.
 	minStableDuration = 5 * time.Second
@@ -49,10 +44,14 @@ type dialTarget struct {
 	peer         wire.Peer
 	isIdentified bool
 	isConnected  bool
-	isDialing    bool
-	hasWarned    bool
-	attemptCount int
-	nextDialAt   time.Time
+	// isSuspect says that a connection to the node is open but may be dead. isNeeded and isSurveyed are from the plan.
+	isSuspect, isNeeded, isSurveyed bool
+	// isUnreachable says that a dial has failed since the address was last connected.
+	isUnreachable bool
+	isDialing     bool
+	hasWarned     bool
+	attemptCount  int
+	nextDialAt    time.Time
 	// hasFailed and failureCount change only between dials, so a dial reads them without the mutex.
 	hasFailed    bool
 	failureCount int
@@ -71,11 +70,11 @@ type dialer struct {
 
 	mutex sync.Mutex
 	// targets are in random order, so that nodes that start together dial different peers.
-	targets                         []*dialTarget
-	targetsByNode                   map[types.NodeID][]*dialTarget
-	plan                            wire.DialPlan
-	recoveryUntil, nextBackgroundAt time.Time
-	nextSurveyAt                    time.Time
+	targets       []*dialTarget
+	targetsByNode map[types.NodeID][]*dialTarget
+	plan          wire.DialPlan
+	retries       retryBudget
+	nextSurveyAt  time.Time
 }
 
 func newDialer(m *Mesh) *dialer {
@@ -105,6 +104,7 @@ func (d *dialer) setTargetsLocked(entries []Entry) {
 		}
 		d.updateConnectedLocked(entry.Node)
 	}
+	d.applyPlanLocked()
 	rand.Shuffle(len(d.targets), func(left, right int) {
 		d.targets[left], d.targets[right] = d.targets[right], d.targets[left]
 	})
@@ -117,8 +117,15 @@ func (m *Mesh) SetDialPlan(plan wire.DialPlan) {
 	defer m.dialer.mutex.Unlock()
 	if !reflect.DeepEqual(plan, m.dialer.plan) {
 		m.dialer.plan = plan
+		m.dialer.applyPlanLocked()
 		m.setNeedsSyncSources(plan.NeedsSyncSources)
 		notifyChannel(m.dialer.wakeup)
+	}
+}
+
+func (d *dialer) applyPlanLocked() {
+	for _, target := range d.targets {
+		target.isNeeded, target.isSurveyed = d.plan.IsNeeded(target.peer.Node), d.plan.IsSurveyed(target.peer.Node)
 	}
 }
 
@@ -134,7 +141,7 @@ func (d *dialer) handleConnectionChange(c *connection) {
 		if time.Since(c.openedAt) >= minStableDuration && !target.isDialing {
 			target.attemptCount, target.hasFailed = 0, false
 		}
-		if d.isNeededLocked(target) || d.plan.IsSurveyed(target.peer.Node) {
+		if target.isNeeded || target.isSuspect || target.isSurveyed {
 			notifyChannel(d.wakeup)
 		}
 	}
@@ -158,49 +165,59 @@ func (d *dialer) scheduleDials() {
 func (d *dialer) startDueDials(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	delay, backgroundDelay := selfRecheckInterval, d.getBackgroundDelayLocked(now)
-	var oldestFailed *dialTarget
-	var unneeded []*dialTarget
+	d.retries.advance(now, int(d.mesh.openCount.Load()))
+	delay := selfRecheckInterval
+	var retries, surveyed []*dialTarget
 	for _, target := range d.targets {
-		if target.isDialing || target.isConnected {
-			continue
-		}
-		if !d.isNeededLocked(target) {
-			unneeded = append(unneeded, target)
-			continue
-		}
-		backoff := max(target.nextDialAt.Sub(now), 0)
-		isEager := target.attemptCount < maxEagerAttempts || now.Before(d.recoveryUntil) ||
-			d.plan.Urgent.Has(target.peer.Node)
-		switch {
-		case isEager && backoff == 0:
-			d.startDialLocked(target, now)
-		case isEager:
-			delay = min(delay, backoff)
+		// A suspect connection counts as a need, because the replica would keep using it.
+		switch isNeeded := target.isNeeded || target.isSuspect; {
+		case target.isDialing || target.isConnected:
+		case !isNeeded && target.isSurveyed:
+			surveyed = append(surveyed, target)
+		case !isNeeded:
+			target.attemptCount = 0
+		case target.attemptCount > 0 && !d.plan.Urgent.Has(target.peer.Node):
+			retries = append(retries, target)
+		case now.Before(target.nextDialAt):
+			delay = min(delay, target.nextDialAt.Sub(now))
 		default:
-			if delay = min(delay, max(backoff, backgroundDelay)); backoff == 0 {
-				oldestFailed = selectOlder(oldestFailed, target)
-			}
+			d.startDialLocked(target, now)
 		}
 	}
-	if oldestFailed != nil && !now.Before(d.nextBackgroundAt) {
-		d.nextBackgroundAt = now.Add(backgroundDialInterval)
-		d.startDialLocked(oldestFailed, now)
-	}
-	return min(delay, d.startSurveyDialsLocked(unneeded, now))
+	return min(delay, d.startRetriesLocked(retries, now), d.startSurveyDialsLocked(surveyed, now))
 }
 
-// startSurveyDialsLocked takes the unconnected targets that are not needed, and returns the delay until the next pass.
+// startRetriesLocked prefers the targets with few attempts, and returns the delay until the next pass.
+func (d *dialer) startRetriesLocked(targets []*dialTarget, now time.Time) time.Duration {
+	delay := selfRecheckInterval
+	due := slices.DeleteFunc(targets, func(target *dialTarget) bool {
+		remaining := target.nextDialAt.Sub(now)
+		if remaining > 0 {
+			delay = min(delay, remaining)
+		}
+		return remaining > 0
+	})
+	slices.SortFunc(due, func(left, right *dialTarget) int {
+		return cmp.Or(cmp.Compare(left.attemptCount, right.attemptCount), left.nextDialAt.Compare(right.nextDialAt))
+	})
+	startedCount := d.retries.takeRetries(len(due))
+	for _, target := range due[:startedCount] {
+		d.startDialLocked(target, now)
+	}
+	if startedCount < len(due) {
+		delay = 0
+	}
+	return max(delay, d.retries.getDelay())
+}
+
+// startSurveyDialsLocked takes the unconnected targets that are only surveyed, and returns the delay until the next pass.
 // It leaves each with eager attempts, in case it becomes needed.
 func (d *dialer) startSurveyDialsLocked(targets []*dialTarget, now time.Time) time.Duration {
 	var oldestFailed *dialTarget
 	for _, target := range targets {
-		switch {
-		case !d.plan.IsSurveyed(target.peer.Node):
-			target.attemptCount = 0
-		case target.attemptCount == 0:
+		if target.attemptCount == 0 {
 			d.startDialLocked(target, now)
-		default:
+		} else {
 			target.attemptCount, oldestFailed = 1, selectOlder(oldestFailed, target)
 		}
 	}
@@ -208,23 +225,10 @@ func (d *dialer) startSurveyDialsLocked(targets []*dialTarget, now time.Time) ti
 		return selfRecheckInterval
 	}
 	if !now.Before(d.nextSurveyAt) {
-		d.nextSurveyAt = now.Add(wire.SurveyRetryInterval)
+		d.nextSurveyAt = now.Add(d.retries.scaleInterval(wire.SurveyRetryInterval))
 		d.startDialLocked(oldestFailed, now)
 	}
 	return d.nextSurveyAt.Sub(now)
-}
-
-// isNeededLocked includes a node whose connection is open but may be dead, because the replica would keep using that.
-func (d *dialer) isNeededLocked(target *dialTarget) bool {
-	return d.plan.IsNeeded(target.peer.Node) || d.mesh.hasSuspectConnection(target.peer.Node)
-}
-
-// getBackgroundDelayLocked returns the delay until the first background dial after this pass.
-func (d *dialer) getBackgroundDelayLocked(now time.Time) time.Duration {
-	if now.Before(d.nextBackgroundAt) {
-		return d.nextBackgroundAt.Sub(now)
-	}
-	return backgroundDialInterval
 }
 
 // selectOlder returns the target that has been due for longer. oldest may be nil.
@@ -239,20 +243,27 @@ func selectOlder(oldest, target *dialTarget) *dialTarget {
 // instances. Otherwise every inbound connection would cost a dial that only identifies the instance.
 func (d *dialer) updateConnectedLocked(node types.NodeID) {
 	targets := d.targetsByNode[node]
-	hasAllInstances := d.mesh.countWorkingConnections(node) >= len(targets)
+	hasAllInstances, isSuspect := d.mesh.countWorkingConnections(node) >= len(targets), d.mesh.hasSuspectConnection(node)
 	for _, target := range targets {
 		target.isConnected = hasAllInstances || (target.isIdentified && d.mesh.hasWorkingConnection(target.peer))
+		if target.isSuspect = isSuspect; target.isConnected && target.isUnreachable {
+			target.isUnreachable = false
+			d.retries.addCredit(retriesPerRecovery)
+			notifyChannel(d.wakeup)
+		}
 	}
 }
 
 func (d *dialer) startDialLocked(target *dialTarget, now time.Time) {
-	isRetry := target.attemptCount >= maxEagerAttempts
 	delay := backoff.Policy{Initial: initialBackoff, Max: backoff.Unlimited}.GetDelay(target.attemptCount)
+	if d.plan.Urgent.Has(target.peer.Node) {
+		delay = d.retries.scaleInterval(delay)
+	}
 	target.attemptCount = min(target.attemptCount+1, maxEagerAttempts)
 	target.nextDialAt = now.Add(delay/4 + backoff.ApplyJitter(delay))
 	target.isDialing, target.isIdentified = true, false
 	d.dialCount.Add(1)
-	d.mesh.goroutines.Go(func() { d.finishDial(target, isRetry, d.dialAddress(target)) })
+	d.mesh.goroutines.Go(func() { d.finishDial(target, d.dialAddress(target)) })
 }
 
 func (d *dialer) recordHello(target *dialTarget, remote identity) {
@@ -264,17 +275,13 @@ func (d *dialer) recordHello(target *dialTarget, remote identity) {
 	}
 }
 
-// finishDial records the outcome of a dial. isRetry says that it followed the eager attempts.
-func (d *dialer) finishDial(target *dialTarget, isRetry bool, err error) {
+func (d *dialer) finishDial(target *dialTarget, err error) {
 	failed := err != nil && !errors.Is(err, errRedundant)
 	log := d.mesh.config.Logger.Debug
 	d.mutex.Lock()
-	if isRetry && target.hasFailed && !failed {
-		d.recoveryUntil = time.Now().Add(recoveryPeriod)
-	}
 	shouldLog := failed && !target.hasFailed
 	if failed {
-		target.failureCount++
+		target.failureCount, target.isUnreachable = target.failureCount+1, true
 	}
 	_, isUnresolved := errors.AsType[*net.DNSError](err)
 	if needsOperator := isUnresolved || errors.Is(err, errProtocol); needsOperator && !target.hasWarned {

@@ -28,7 +28,7 @@ func refuseDials(config *Config, _ *limits) {
 func TestBackgroundDialRateDoesNotDependOnPeerCount(t *testing.T) {
 	entries, startedAt, n := listDeadEntries(200), time.Now(), startNode(t, 0, refuseDials)
 	n.SetDirectory(entries)
-	countDials := func() int { return int(n.Stats().DialCount) - len(entries)*maxEagerAttempts }
+	countDials := func() int { return int(n.Stats().DialCount) - len(entries) - maxRetryCredit }
 	n.waitUntil("background dials", func() bool { return countDials() >= 3 })
 	if dialCount, limit := countDials(), 1+int(time.Since(startedAt)/backgroundDialInterval); dialCount > limit {
 		t.Errorf("dead peers got %d background dials, expected at most %d", dialCount, limit)

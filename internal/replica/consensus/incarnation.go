@@ -168,15 +168,18 @@ func (i *incarnation) handleTick() {
 	for _, node := range i.Peers.Pairs.ListPairs() {
 		i.checkPair(node)
 	}
+	i.Peers.Pairs.ProbePairs()
 	i.probeReplacedInstances()
 	i.resolveSharedID()
 }
 
 // probeReplacedInstances lets the next leaders find the registered instances that are only cut off from them and from
 // their standbys. A takeover would end an era, and may give the key to an instance that reaches no quorum.
+// Any block can end its era, and the first leaders of the next would then have no time for the answers.
 func (i *incarnation) probeReplacedInstances() {
-	for view := i.turn.View; view < i.turn.View+nearLeaderCount; view++ {
-		if i.Peers.IsSelf(i.turn.FindLeader(view)) {
+	nextEraView := types.FirstView(i.turn.View.Era()+1) + 1
+	for offset := range types.View(nearLeaderCount) {
+		if i.Peers.IsSelf(i.turn.FindLeader(i.turn.View+offset)) || i.Peers.IsSelf(i.turn.FindLeader(nextEraView+offset)) {
 			for node := range i.roster.ListTakeovers().All() {
 				i.Peers.Routes.ProbeActiveInstance(node)
 			}

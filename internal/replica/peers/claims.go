@@ -34,9 +34,9 @@ func (c *Claims) buildPresence(probe, echo uint64) *Presence {
 	}
 }
 
-func (c *Claims) announcePresence() {
+func (c *Claims) announcePresence(recipients []*Record) {
 	payload := c.EncodePresence(0, 0)
-	for _, recipient := range c.table.connected {
+	for _, recipient := range recipients {
 		c.ctx.Send(recipient.Peer, wire.KindPresence, payload)
 	}
 }
@@ -54,7 +54,9 @@ func (c *Claims) handlePresence(peer wire.Peer, message *Presence) {
 	t := c.table
 	sender := t.FindRecord(peer)
 	if sender == nil {
-		return
+		if sender = t.handleSuspendedPresence(peer, message); sender == nil {
+			return
+		}
 	}
 	isTakingOver := (message.Role == RoleActive && sender.Role != RoleActive) ||
 		(message.Role == RoleRecovering && sender.Role == RoleStandby)
@@ -63,10 +65,14 @@ func (c *Claims) handlePresence(peer wire.Peer, message *Presence) {
 	if isTakingOver && t.FindPreferredRecord(peer.Node) != sender {
 		t.Pairs.CheckPair(peer.Node)
 	}
+	c.answerProbe(peer, message)
+	t.Probes.handleProbeAnswer(sender, message)
+}
+
+func (c *Claims) answerProbe(peer wire.Peer, message *Presence) {
 	if message.Probe != 0 {
 		c.ctx.Send(peer, wire.KindPresence, c.EncodePresence(0, message.Probe))
 	}
-	t.Probes.handleProbeAnswer(sender, message)
 }
 
 // GetHeight returns the finalized height that peer last claimed.

@@ -27,6 +27,7 @@ func (t *Table) Add(peer wire.Peer) {
 
 // Remove forgets a closed connection.
 func (t *Table) Remove(peer wire.Peer) {
+	t.suspended = slices.DeleteFunc(t.suspended, func(other *Record) bool { return other.Peer == peer })
 	removed := t.FindRecord(peer)
 	if removed == nil {
 		return

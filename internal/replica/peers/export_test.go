@@ -13,3 +13,5 @@ func (m *Timing) RecordRoundTrip(sender *Record, roundTrip time.Duration, remote
 }
 
 func (r *Record) GetOldestNonce() uint64 { return r.openProbes[0].Nonce }
+
+func (t *Table) EnableIncarnations() { t.hasIncarnations = true }

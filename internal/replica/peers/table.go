@@ -51,6 +51,8 @@ type Table struct {
 	// preferred has the first of instances by validator index, for the loops over all validators.
 	preferred []*Record
 	connected []*Record
+	// suspended instances have an open connection, but are in none of the lists above.
+	suspended []*Record
 }
 
 // component has the dependencies that all components of a Table share.
@@ -125,16 +127,22 @@ func (t *Table) SetRole(role Role) {
 	}
 	t.role = role
 	t.Sites.selectLandmark()
-	t.Claims.announcePresence()
+	t.Claims.announcePresence(t.connected)
 }
 
 // SetSlow records whether the process cannot keep up with the network. Peers learn
 // it from their next probe. They do not probe a standby, or a recovering instance that they do not prefer, so those tell them.
+// With incarnations, the choice among instances ignores it, and only the own key's other instances need it.
 func (t *Table) SetSlow(isSlow bool) {
 	hasChanged := isSlow != t.isSlow
 	isRecoveringPair := t.role <= RoleRecovering && t.isRegistered && len(t.instances[t.self.Node]) > 0
-	if t.isSlow = isSlow; hasChanged && (t.role == RoleStandby || isRecoveringPair) {
-		t.Claims.announcePresence()
+	if t.isSlow = isSlow; !hasChanged || (t.role != RoleStandby && !isRecoveringPair) {
+		return
+	}
+	if t.hasIncarnations {
+		t.Claims.announcePresence(t.instances[t.self.Node])
+	} else {
+		t.Claims.announcePresence(t.connected)
 	}
 }
 

@@ -33,11 +33,29 @@ func (r *Router) ProbeActiveInstance(node types.NodeID) {
 		return other.Peer.Node != node && !t.Probes.IsOverdue(other) && !r.ctx.IsBlocked(other.Peer.Node)
 	})
 	var relays []wire.Peer
-	for _, relay := range r.drawByStake(candidates, activeInstanceRelayCount) {
+	for _, relay := range r.drawInstanceRelays(candidates) {
 		relays = append(relays, t.FindPreferredRecord(relay).Peer)
 	}
 	state.probes = [2]peers.Probe{t.Probes.NewProbe(), state.probes[0]}
 	r.envelopes.Send(wire.Peer{Node: node}, wire.KindPresence, t.Claims.EncodePresence(state.probes[0].Nonce, 0), relays...)
+}
+
+// drawInstanceRelays begins with the relay that has last reached any active instance, and then prefers active validators.
+// One fault usually cuts many pairs, whose standbys are useless as relays, and a single miss among them would end an era.
+func (r *Router) drawInstanceRelays(candidates []types.NodeID) (drawn []types.NodeID) {
+	var active, others []types.NodeID
+	for _, node := range candidates {
+		switch record := r.table.FindPreferredRecord(node); {
+		case record.Peer == r.lastInstanceRelay:
+			drawn = append(drawn, node)
+		case record.Role == peers.RoleActive:
+			active = append(active, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	drawn = append(drawn, r.drawByStake(active, activeInstanceRelayCount-len(drawn))...)
+	return append(drawn, r.drawByStake(others, activeInstanceRelayCount-len(drawn))...)
 }
 
 // HasActiveInstance implements peers.Routes.
@@ -46,13 +64,14 @@ func (r *Router) HasActiveInstance(node types.NodeID) bool {
 }
 
 // handleInstanceAnswer reports whether answer is one to ProbeActiveInstance.
-func (r *Router) handleInstanceAnswer(origin wire.Peer, answer *peers.Presence) bool {
+func (r *Router) handleInstanceAnswer(relay, origin wire.Peer, answer *peers.Presence) bool {
 	state := &r.getRemote(origin.Node).active
 	index := slices.IndexFunc(state.probes[:], func(probe peers.Probe) bool { return probe.Nonce == answer.Echo })
 	if index < 0 || answer.Echo == 0 {
 		return false
 	}
 	if r.table.Claims.IsActiveWithQuorum(answer) {
+		r.lastInstanceRelay = relay
 		state.validUntil = max(state.validUntil, state.probes[index].SentAt+r.ctx.Slot*3/2)
 	}
 	return true

@@ -27,6 +27,8 @@ type Router struct {
 	// sentMessages have recently gone out directly and through no relay, oldest first.
 	sentMessages []sentMessage
 	search       searchState
+	// lastInstanceRelay has last delivered the answer of an active instance to ProbeActiveInstance.
+	lastInstanceRelay wire.Peer
 }
 
 // remote is what the router knows about one validator. It outlasts connections.
@@ -102,7 +104,7 @@ func (n routerNode) HandleRelayed(sender wire.Peer, message *Envelope) error {
 	if content.Probe != 0 {
 		r.envelopes.Send(message.Origin, wire.KindPresence, n.Claims.EncodeRelayedAnswer(content.Probe), sender)
 	}
-	if !r.handleInstanceAnswer(message.Origin, &content) {
+	if !r.handleInstanceAnswer(sender, message.Origin, &content) {
 		r.handleAnswer(sender, message.Origin, &content)
 	}
 	return nil

@@ -44,6 +44,8 @@ func (n *network) FindInstance(node types.NodeID) (peers.Instance, bool) {
 
 func (n *network) IsConnected(wire.Peer) bool { return true }
 
+func (n *network) IsSuspended(wire.Peer) bool { return false }
+
 // connect makes process the preferred instance of node.
 func (n *network) connect(node types.NodeID, process Process) {
 	process.Peer.Node = node

@@ -13,6 +13,7 @@ import (
 type Connections interface {
 	FindInstance(node types.NodeID) (peers.Instance, bool)
 	IsConnected(peer wire.Peer) bool
+	IsSuspended(peer wire.Peer) bool
 }
 
 // NewConnections returns the components of table that implement Connections.
@@ -93,7 +94,7 @@ func NewRoster(connections Connections) *Roster {
 	return &Roster{connections: connections, notices: map[types.NodeID][]receivedNotice{}}
 }
 
-// AddNotice also forgets the other instances of the sender's key that are not connected.
+// AddNotice also forgets the other instances of the sender's key that are neither connected nor suspended.
 func (r *Roster) AddNotice(sender wire.Peer, notice *Notice) {
 	r.replaceNotices(receivedNotice{sender, notice, r.Describe(peers.Instance{Peer: sender}).Pair})
 }
@@ -106,7 +107,7 @@ func (r *Roster) AddPairNotice(sender wire.Peer, pair PairNotice) {
 func (r *Roster) replaceNotices(received receivedNotice) {
 	node := received.sender.Node
 	kept := slices.DeleteFunc(r.notices[node], func(other receivedNotice) bool {
-		return other.sender == received.sender || !r.connections.IsConnected(other.sender)
+		return other.sender == received.sender || (!r.connections.IsConnected(other.sender) && !r.connections.IsSuspended(other.sender))
 	})
 	r.notices[node] = append(kept, received)
 }
