@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +89,27 @@ func TestOutageAfterAPeakDoesNotStopFinality(t *testing.T) {
 			}
 			t.Logf("%d bytes per slot, a lag of %d blocks, and a gap of %v", settledBytes, s.maxLagBlocks, maxGap)
 		})
+	}
+}
+
+// No block has shown the lag yet, and the disseminators have had the time to publish several blocks' worth.
+func TestOutageAtTheStartOfAPeakDoesNotStopFinality(t *testing.T) {
+	for _, coreCount := range []float64{0.003, 0.004} {
+		for slotCount := 1; slotCount <= 3; slotCount++ {
+			t.Run(fmt.Sprint(coreCount, "/", slotCount), func(t *testing.T) {
+				s := startLagScript(t, Config{})
+				for _, h := range s.slowHosts {
+					h.Limits.CoreCount = coreCount
+				}
+				s.offerLoad(lagPeakBytes, slotCount)
+				for _, h := range s.fastHosts {
+					h.Kill()
+				}
+				for range 4 {
+					s.requireFinalityWithin(finalityTarget)
+				}
+			})
+		}
 	}
 }
 

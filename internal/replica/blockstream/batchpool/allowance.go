@@ -80,12 +80,13 @@ func (p *Pool) AreBlocksFull() bool { return p.GetPeakBlockBytes() >= p.Estimate
 
 // GetWindowBytes returns how much of the batches of sender, which is this node, may be unordered.
 // All disseminators together stay near half a block, and none can take another's equal share of that. Every validator
-// receives and verifies what waits, so once leaders stop at their budget, they stay near three quarters of that.
+// receives and verifies what waits, so they also stay near twice a usual block, and three quarters of one at the budget.
 func (p *Pool) GetWindowBytes(sender types.NodeID) int {
-	totalBytes := p.EstimateFullBlockBytes() / 2
+	waitingRatio := 2.0
 	if p.IsAtBudget() {
-		totalBytes = min(totalBytes, int(p.history.getUsualBytes(p.tip.Height, p.tuning.FloorBytesPerSlot))*3/4)
+		waitingRatio = 3.0 / 4
 	}
+	totalBytes := min(p.EstimateFullBlockBytes()/2, int(waitingRatio*p.history.getUsualBytes(p.tip.Height, p.tuning.FloorBytesPerSlot)))
 	freeBytes := totalBytes + p.unorderedBytes[sender]
 	for _, sizeBytes := range p.unorderedBytes {
 		freeBytes -= sizeBytes
