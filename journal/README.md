@@ -88,6 +88,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Failed dials and the checks of pairs prolonged an overload](failed-dials-and-pair-checks.md)
 - [The backlog beyond the budget kept the network slow](backlog-beyond-the-budget.md)
 - [Retries crowded out new payments among 640](retries-crowded-out-new-payments.md)
+- [An outage at the start of a peak stopped finality](outage-at-the-start-of-a-peak.md)
 - [A busy member's node filled its uplink](busy-member-fills-its-uplink.md)
 - [Retries delayed new payments after a burst](retries-after-a-burst.md)
 
