@@ -293,7 +293,7 @@ func TestOnlyTheConfirmedHomeLaunchesAGenesis(t *testing.T) {
 	w.confirmDisk(url, "node")
 	w.runMarrow(0, "transfer --key owner.key --to treasury --amount 1")
 	for _, restore := range []string{
-		"rm -r node/data node/trust",
+		"rm -rf node/data node/trust",
 		"rm -r node; cp -a original node",
 		"rm -r node; " + createHome + " --genesis genesis.json; cp original/*.key node",
 		"rm -r node; mv original node",
