@@ -102,16 +102,21 @@ func (c *Cluster) checkNormalService() {
 }
 
 // checkPoolsDrain covers the transfers that checkWaits drops, as expired or outdated. While all members
-// have keepers, each pool must settle or refuse all that it has accepted. A used ID that bypasses ingress waits for its expiry.
+// have keepers, each pool must settle or refuse all that it has accepted. An operation that the ledger refuses waits for its expiry.
 func (c *Cluster) checkPoolsDrain() {
 	for index := range c.MemberKeys {
 		if c.hasLostKeepers(testnet.FormatMemberName(index)) {
 			return
 		}
 	}
-	isPending := func(h *Host) bool { return h.isCorrect() && h.HasRole(peers.RoleActive) && h.Replica().Pool.Len() > 0 }
-	if !c.RunUntil(convergenceTimeout, func() bool { return !slices.ContainsFunc(c.Hosts, isPending) }) {
+	slot := c.Registry().Slot
+	timeout, pending := c.ComputeExpiry(slot).Sub(c.Genesis.SlotEnd(slot))+convergenceTimeout, slices.Clone(c.Hosts)
+	isDrained := func(h *Host) bool { return h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Replica().Pool.Len() == 0 }
+	if !c.RunUntil(timeout, func() bool {
+		pending = slices.DeleteFunc(pending, isDrained)
+		return len(pending) == 0
+	}) {
 		c.reportViolation(PropertyWait, "%v have neither settled nor refused a transaction after %v without faults%v",
-			c.listHosts(isPending), convergenceTimeout, (*hostSummary)(c))
+			pending, timeout, (*hostSummary)(c))
 	}
 }
