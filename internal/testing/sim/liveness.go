@@ -46,6 +46,8 @@ type livenessMonitor struct {
 	// targetTicks has the times of the ticks that count toward finalityTarget and penaltyTarget.
 	targetTicks []time.Duration
 
+	// leader is that of view at the correct hosts. The cluster's registry can be that of a block which only a Byzantine host has.
+	leader types.NodeID
 	// view began at viewStartedAt. Its leader has stopped the clock for excusedTime, and targetTicks for targetExcusedTime more.
 	view                                          types.View
 	viewStartedAt, excusedTime, targetExcusedTime time.Duration
@@ -140,7 +142,7 @@ func (c *Cluster) recordTargetTick() {
 
 // hasLeaderFailed reports whether the current leader is Byzantine, or has been unhealthy or without connections to a quorum in its view.
 func (c *Cluster) hasLeaderFailed() bool {
-	m, set, leader := &c.liveness, c.Registry().Set, c.FindLeader(c.liveness.view).Node
+	m, set, leader := &c.liveness, c.Registry().Set, c.liveness.leader
 	var stake uint64
 	for _, validator := range set.Validators() {
 		if connectedAt, isConnected := m.connectedAt[sortPair(leader, validator.Index)]; isConnected && connectedAt <= m.viewStartedAt {
@@ -159,9 +161,10 @@ func (c *Cluster) advanceDeadlineClock() {
 	for _, h := range c.Hosts {
 		if h.IsRunning() && h.isCorrect() && h.View() > m.view {
 			m.view, m.viewStartedAt, m.excusedTime, m.targetExcusedTime = h.View(), m.clock, 0, 0
+			m.leader = h.process.turn.Leader
 		}
 	}
-	if m.excusedTime < maxExcusedPerView && c.FindLeader(m.view).isByzantine() {
+	if m.excusedTime < maxExcusedPerView && c.config.Byzantine.Has(m.leader) {
 		m.excusedTime += tickInterval
 	} else {
 		m.clock += tickInterval

@@ -111,7 +111,9 @@ func (c *Cluster) checkPoolsDrain() {
 	}
 	slot := c.Registry().Slot
 	timeout, pending := c.ComputeExpiry(slot).Sub(c.Genesis.SlotEnd(slot))+convergenceTimeout, slices.Clone(c.Hosts)
-	isDrained := func(h *Host) bool { return h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Replica().Pool.Len() == 0 }
+	isDrained := func(h *Host) bool {
+		return h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Replica().Pool.Len() == 0
+	}
 	if !c.RunUntil(timeout, func() bool {
 		pending = slices.DeleteFunc(pending, isDrained)
 		return len(pending) == 0
