@@ -112,7 +112,9 @@ func (c *Cluster) checkPoolsDrain() {
 	slot := c.Registry().Slot
 	timeout, pending := c.ComputeExpiry(slot).Sub(c.Genesis.SlotEnd(slot))+convergenceTimeout, slices.Clone(c.Hosts)
 	isDrained := func(h *Host) bool {
-		return h.isByzantine() || !h.HasRole(peers.RoleActive) || h.Replica().Pool.Len() == 0
+		// With small groups of blocks, an archive node can always have an attestation that waits for its interval.
+		isAttesting := c.config.SelectStorage != nil && c.Registry().MustKeepHistory(h.Node)
+		return h.isByzantine() || !h.HasRole(peers.RoleActive) || isAttesting || h.Replica().Pool.Len() == 0
 	}
 	if !c.RunUntil(timeout, func() bool {
 		pending = slices.DeleteFunc(pending, isDrained)
