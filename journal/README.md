@@ -517,6 +517,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [An empty amount returned a whole payment](empty-json-values.md)
 - [One entry page took 1.7 GiB](entry-page-memory.md)
 - [Streams of final outcomes stopped finality](final-outcome-streams-stopped-finality.md)
+- [Does a flood of single transfers delay other members?](flood-of-single-transfers.md)
 - [TLS handshakes had no budget](handshakes-had-no-budget.md)
 - [HEAD on a stream leaked its permit](head-request-on-a-stream.md)
 - [Connections without the token exhausted memory](http2-frame-buffers.md)

@@ -30,7 +30,7 @@ Short reads have workers of their own, which do not wait for consensus. Only as 
 - Bodies are read before a worker is taken. With an immediate refusal, 500 uploaders still raised the other's read to 1,188 ms. That refusal now takes 2 s, like one after a queue.
 - Huma encoded an OpenAPI document once for each of the first concurrent requests, in a data race. It is now encoded once.
 
-**Cost.** Pages of balances, blocks, rejections, rewards and eras wait while validators vote. A route serves 16 pages at once, where several shared 32.
+**Cost.** Pages of balances, blocks, rejections, rewards and eras wait while validators vote. A route serves 16 pages at once, where several shared 32. Raw blocks now share the workers of statements: in one run of `bench-api --readers 48`, they read 42 MiB/s instead of 103.
 
 **What remains.** Clients of the same route share its queue. The proof of one member has 24 bytes for each of its accounts, without a limit. A worker's lease still ends by wall time while a core is free,
 because Go does not tell whether a goroutine computes or waits.
