@@ -1,7 +1,9 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"marlowe.example/marrow/types"
@@ -18,8 +20,24 @@ func (s *Store) ReadHeldHeader(hash types.Hash) (*types.Header, error) {
 		if tip := s.Tip().Header; tip.Hash() == hash {
 			return &tip, nil
 		}
+		if s.HasCandidate(hash) {
+			s.checkJournalExists()
+		}
 	}
 	return header, err
+}
+
+// checkJournalExists makes every later write fail if the open journal was removed. Writes to it would
+// otherwise keep succeeding, while no block can be read back, and so none gets the node's finalizing vote.
+func (s *Store) checkJournalExists() {
+	s.journalMutex.Lock()
+	defer s.journalMutex.Unlock()
+	_ = s.runWrite(func() error { // The next write returns the error.
+		if _, err := s.fs.Stat(s.getPath(s.journal.file)); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("the open journal was removed: %w", err)
+		}
+		return nil
+	})
 }
 
 // HasCandidate reports whether the block with hash is stored above the tip. It reads no file.

@@ -72,6 +72,17 @@ func TestInvalidArgumentsAreRefusedAndNotSticky(t *testing.T) {
 	extendStore(t, s, 5)
 }
 
+func TestRemovedJournalFailsTheWritesAfterARead(t *testing.T) {
+	s, fs := newExtendedStore(t, 1)
+	requireNoError(t, fs.Remove(s.getPath(s.journal.file)))
+	requireNoError(t, s.AppendBlock(testBlocks[2].Block, nil))
+	_, err := s.ReadHeldHeader(testBlocks[2].Header.Hash())
+	requireError(t, err, ErrNotFound)
+	if err := s.Sync(); err == nil || !strings.Contains(err.Error(), "journal was removed") {
+		t.Errorf("Sync returned %v, expected an error that names the removal", err)
+	}
+}
+
 func TestOtherNetworkIsRefused(t *testing.T) {
 	s, fs := newExtendedStore(t, 2)
 	for _, description := range []string{"with a checkpoint", "without a checkpoint"} {
