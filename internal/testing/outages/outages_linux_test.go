@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marlowe.example/marrow/internal/node/nodetest"
+	"marlowe.example/marrow/internal/operator/devnet"
 )
 
 // service is a node or a gateway with one dependency.
@@ -21,7 +22,9 @@ type service interface {
 	checkRecovery(ctx context.Context, id string) error
 }
 
-// The rows with the longest timeouts are first.
+// maxRunningRows bounds the nodes that share the cores, since none is ready while its blocks are late.
+const maxRunningRows = 10
+
 var dependencies = []struct {
 	name       string
 	newService func(*testing.T) service
@@ -37,18 +40,33 @@ var dependencies = []struct {
 
 // The test logs each time to recovery. docs/runbook.md has the limits that follow from the timeouts.
 func TestServiceReturnsAfterEachFaultOfEachDependency(t *testing.T) {
+	runningRows := make(chan struct{}, maxRunningRows)
 	for _, dependency := range dependencies {
 		for _, kind := range []faultKind{faultSilence, faultRefusal, faultSlowness, faultLoss} {
 			t.Run(fmt.Sprint(dependency.name, "/", kind), func(t *testing.T) {
 				t.Parallel()
+				runningRows <- struct{}{}
+				t.Cleanup(func() { <-runningRows })
 				s := dependency.newService(t)
 				s.start()
-				nodetest.WaitUntil(t, func(ctx context.Context) error { return s.checkRecovery(ctx, "before") })
+				pollUntil(t, func(ctx context.Context) error { return s.checkRecovery(ctx, "before") })
 				checkOutage(t, s, kind, false)
 				checkOutage(t, s, kind, true)
 			})
 		}
 	}
+}
+
+// pollUntil waits a slot between its checks, whose requests would otherwise take the nodes' CPU time.
+func pollUntil(t *testing.T, check func(context.Context) error) {
+	t.Helper()
+	nodetest.WaitUntil(t, func(ctx context.Context) error {
+		err := check(ctx)
+		if err != nil {
+			devnet.SleepFor(ctx, slot)
+		}
+		return err
+	})
 }
 
 func checkOutage(t *testing.T, s service, kind faultKind, isAtStart bool) {
@@ -63,10 +81,10 @@ func checkOutage(t *testing.T, s service, kind faultKind, isAtStart bool) {
 	if isAtStart {
 		s.start()
 	}
-	nodetest.WaitUntil(t, func(ctx context.Context) error { return s.checkEffect(ctx, injected) })
+	pollUntil(t, func(ctx context.Context) error { return s.checkEffect(ctx, injected) })
 	injected.end()
 	repair()
 	repairedAt := time.Now()
-	nodetest.WaitUntil(t, func(ctx context.Context) error { return s.checkRecovery(ctx, phase) })
+	pollUntil(t, func(ctx context.Context) error { return s.checkRecovery(ctx, phase) })
 	t.Logf("recovery from %s while %s took %v", t.Name(), phase, time.Since(repairedAt).Round(10*time.Millisecond))
 }
