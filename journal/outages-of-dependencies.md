@@ -20,7 +20,7 @@ to a running service, and then to a starting one. A refusal and silence must sho
 | Disk | 1.8 s |
 | A gateway's node | 13.7 s: a connection that stays silent takes the attempt's timeout |
 
-The rows take 60 s side by side, nearly all of it waiting for the timeouts of 30 s. Four failed at first: [tmpfs at the start](tmpfs-unusable-at-start.md), and three of [the token at the start](gateway-exited-at-its-start.md).
+The rows took 60 s side by side, nearly all of it waiting for the timeouts of 30 s. Four copies of all rows under the race detector, on 18 busy cores, left nodes unready for two minutes before any fault. So ten rows run at a time, and each checks once per slot. Four failed at first: [tmpfs at the start](tmpfs-unusable-at-start.md), and three of [the token at the start](gateway-exited-at-its-start.md). A fifth, [the loss of the disk](removed-journal-stalled-finality.md), failed only in some runs.
 
 **Not covered.** The archive's row has no S3 server, and the token's row no decryption key. The disk's row restarts the node, as the unit does: after a failed write or `fsync`, a process cannot trust its open files.
 `TestUnitsNeverStopRestarting` checks the units. A restart inside the process would not help under Kubernetes, whose liveness probe would end it.
