@@ -459,6 +459,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 ### Storage, sync and archives
 
 - [No node pruned headers if an earlier release had pruned the first blocks everywhere](unattested-headers-never-pruned.md)
+- [A node whose data was removed kept running, and gave no finalizing vote](removed-journal-stalled-finality.md)
 - [The archive misjudged three kinds of damage](archive-damage-detection.md)
 - [A node pruned onto a store that ignores `Range`](archive-ignored-range.md)
 - [Archive requests went to `HTTP_PROXY`](archive-proxy-variables.md)
