@@ -9,13 +9,14 @@ import (
 	"marlowe.example/marrow/types"
 )
 
-// setMessageNames gives each return with a default ID the names of its message's returns that quote the same payment.
-// A default ID is a position, which another payment's return can have when the message is resent.
+// setMessageNames gives each return with a default ID the names of its message's returns with the same payment, amount and reason.
+// A default ID is a position, which another return can have when the message is resent.
 func setMessageNames(actions []action, sources []iso20022.Action) {
 	keys, namesByKey := make([]string, len(sources)), map[string][]string{}
 	for index := range sources {
 		source := &sources[index]
-		keys[index] = fmt.Sprintf("%q %q %q %q %v", source.References, source.OriginalMessageID, source.ClearingReference, source.InstructedAgent, source.Debtor)
+		keys[index] = fmt.Sprintf("%q %q %q %q %v %d %q", source.References, source.OriginalMessageID, source.ClearingReference,
+			source.InstructedAgent, source.Debtor, actions[index].amount, actions[index].reason)
 		namesByKey[keys[index]] = append(namesByKey[keys[index]], source.ID)
 	}
 	for index := range sources {

@@ -214,3 +214,17 @@ func TestReorderedReturnsWithoutIDsAreNotPaidAgain(t *testing.T) {
 	payee.postPayment(formatTransactions("TxInf", formatPartialReturn(1), formatPartialReturn(0))).requireCodes(http.StatusOK, "PDNG NARR PDNG NARR")
 	payer.requireBalance("member0/1", "99999820.00", "0.00")
 }
+
+func TestReorderedUnequalReturnsOfOnePaymentAreNeitherPaidAgainNorRejected(t *testing.T) {
+	n := startNetwork(t)
+	payer, payee := n.startGateway(0), n.startGateway(1)
+	payer.postPayment(formatCreditTransfer("m", newNumberedPayment(0, "100", "member1/0"), newNumberedPayment(1, "100", "member1/0"))).requireCodes(http.StatusOK, "ACSC ACSC")
+	formatPartialReturn := func(number int, amount string) string {
+		return formatReturn("NOTPROVIDED", formatReferences("Orgnl", number)+formatClearingMember("MRW", "member0"), amount)
+	}
+	first, second, other := formatPartialReturn(0, "10"), formatPartialReturn(0, "20"), formatPartialReturn(1, "5")
+	payee.postPayment(formatTransactions("TxInf", first, second, other)).requireCodes(http.StatusOK, "ACSC ACSC ACSC")
+	payee.postPayment(formatTransactions("TxInf", second, other, first)).requireCodes(http.StatusOK, "PDNG NARR PDNG NARR PDNG NARR")
+	payee.postPayment(formatTransactions("TxInf", first, second, other)).requireCodes(http.StatusOK, "ACSC ACSC ACSC")
+	payer.requireBalance("member0/1", "99999835.00", "0.00")
+}

@@ -6,6 +6,7 @@
 package returns
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -37,7 +38,7 @@ type Request struct {
 	// Name identifies the return among those of the payment. Without one, Amount does.
 	Name string
 	// MessageNames is nil unless Name is derived from the header of a message, and so changes if that is resent with
-	// a new one. It then has the names of that message's returns of the payment.
+	// a new one. It then has the names of that message's returns with the same payment, amount and reason.
 	MessageNames []string
 }
 
@@ -79,10 +80,12 @@ func Prepare(ctx context.Context, source OutcomeSource, decimals uint8, request 
 		return nil, err
 	}
 	claim := types.ReturnClaim{OriginalID: original.ID, Name: types.FormatReturnName(request.Name), Reason: request.Reason}
-	if repeated, err := h.findRepeat(claim, request.Amount); repeated != nil || err != nil {
-		return repeated, err
+	repeated, conflictErr := h.findRepeat(claim, request.Amount)
+	if repeated != nil {
+		return repeated, nil
 	}
-	if err := h.checkPossibleRepeat(&request); err != nil {
+	// A derived name conflicts if its message is resent in another order, which must not reject a settled return.
+	if err := cmp.Or(h.checkPossibleRepeat(&request), conflictErr); err != nil {
 		return nil, err
 	}
 	next := types.NewReturn(original, h.attemptCount+1)
@@ -129,7 +132,7 @@ func (h *history) findRepeat(claim types.ReturnClaim, amount uint64) (*Return, e
 	return nil, nil
 }
 
-// checkPossibleRepeat fails if request has a derived name, and the amount and reason of a settled return of another message.
+// checkPossibleRepeat fails if request has a derived name, and the amount and reason of a settled return outside its MessageNames.
 // Paying it could pay twice, and confirming it could confirm money that has not moved.
 func (h *history) checkPossibleRepeat(request *Request) error {
 	if request.MessageNames == nil {
