@@ -22,8 +22,6 @@ const (
 	minOverloadBackoff = 250 * time.Millisecond
 	maxBackoff         = time.Second
 	maxStalledRepeats  = 2
-	// While a node claims that the network is overloaded, one of overloadedAttemptsPerFailover attempts goes to another.
-	overloadedAttemptsPerFailover = 8
 	// Without overload, the backoff is at most a sixteenth of the time that the call has taken, or
 	// minBackoffLimit. It then adds little to a short outage.
 	outageBackoffDivisor = 16
@@ -139,7 +137,7 @@ func (c *nodePool) retryWithThrottle(
 	var verifiedProofs map[string]*types.FinalityProof
 	reportsInheritedByNode := map[int]bool{}
 	var inheritedErr error
-	var wasRefused, wasAdmitted bool
+	var wasRefused, wasAdmitted, hasMetClaim bool
 	for failureCount, refusalCount := 0, 0; ctx.Err() == nil; {
 		current := attempt{endpoint: c.endpoints[index], verifiedProofs: verifiedProofs}
 		current.requiresReady = nodeCount > 1 && failureCount < nodeCount && !hasHappenedWithin(&c.outage.endedAt, readinessGracePeriod)
@@ -151,6 +149,9 @@ func (c *nodePool) retryWithThrottle(
 			if retries.RecordSuccess(); retryDelay > 0 {
 				c.recordService(ctx, current.index)
 			}
+			if hasMetClaim {
+				c.overloadClaim.recordSuccess(current.index)
+			}
 			return nil
 		}
 		// Once a call has met an overload, its other failures are likely to have the same cause.
@@ -159,6 +160,7 @@ func (c *nodePool) retryWithThrottle(
 		}
 		if isNetworkWide(err) {
 			retries.RecordService()
+			hasMetClaim = true
 		}
 		if permanent, ok := errors.AsType[permanentError](err); ok {
 			return permanent.error
@@ -200,7 +202,11 @@ func (c *nodePool) retryWithThrottle(
 		if wasRefused {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), true)
 			waitBackoff(ctx, retryDelay)
-			retries.Wait(ctx, cost, startedAt)
+			priorityTime := startedAt
+			if isNetworkWide(err) && index != current.index && index != int(c.preferredIndex.Load()) {
+				priorityTime = time.Now() // The check of a claim must not wait behind the retries that the claim causes.
+			}
+			retries.Wait(ctx, cost, priorityTime)
 		} else if failureCount%min(nodeCount, maxAttemptsPerBackoff) == 0 {
 			retryDelay = computeBackoff(retryDelay, time.Since(startedAt), false)
 			if c.waitForRetry(ctx, retryDelay, startedAt) {
@@ -282,10 +288,15 @@ func (c *nodePool) selectNextNode(failed *endpoint, failureCount int, err error)
 	retryIndex, isOverloaded := nextIndex, GetCode(err) == CodeOverloaded
 	if isNetworkWide(err) {
 		failed.networkRefusedAt.Store(new(time.Now()))
+		c.overloadClaim.recordClaim(failed.index)
 	}
+	var isClaimCredible, needsConfirmation bool
 	if (isOverloaded || errors.Is(err, ErrPending)) && hasHappenedWithin(&failed.networkRefusedAt, failbackInterval) {
+		isClaimCredible, needsConfirmation = c.overloadClaim.countRefusal()
+	}
+	if isClaimCredible {
 		switch {
-		case failureCount%overloadedAttemptsPerFailover == 0 || (!isOverloaded && failureCount%(maxStalledRepeats+1) == 0):
+		case needsConfirmation || failureCount%overloadedAttemptsPerFailover == 0 || (!isOverloaded && failureCount%(maxStalledRepeats+1) == 0):
 			return (nextIndex + rand.IntN(min(max(len(c.endpoints)-1, 1), maxCandidateNodes))) % len(c.endpoints)
 		case isOverloaded:
 			return int(c.preferredIndex.Load())

@@ -24,6 +24,7 @@ type nodePool struct {
 	preferredIndex    atomic.Int32
 	failbackCheckedAt atomic.Pointer[time.Time]
 	outage            outageMonitor
+	overloadClaim     overloadClaim
 	// Reads succeed while submissions are refused, so they have their own throttle.
 	readThrottle    *throttle.Throttle
 	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]

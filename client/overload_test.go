@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,6 +43,54 @@ func TestCallStaysWithItsNodeInAnOverloadOfTheNetworkButEscapesAFalseClaim(t *te
 		if err != nil || firstNodeCount < overloadedAttemptsPerFailover || c.preferredIndex.Load() != 0 {
 			t.Errorf("the call returned %v after %d attempts at the first node, and node %d is preferred; expected nil, %d and 0",
 				err, firstNodeCount, c.preferredIndex.Load(), overloadedAttemptsPerFailover)
+		}
+	})
+}
+
+// runSteadyCalls starts callCount calls, 30 per second, and returns the longest duration of one. Each has a minute.
+func runSteadyCalls(t *testing.T, c *Client, callCount int, try func(*attempt) error) time.Duration {
+	var calls sync.WaitGroup
+	durations := make([]time.Duration, callCount)
+	for index := range durations {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			startedAt := time.Now()
+			_ = c.retry(ctx, try) // A failure shows as a duration of a minute.
+			durations[index] = time.Since(startedAt)
+		})
+		time.Sleep(time.Second / 30)
+	}
+	calls.Wait()
+	return slices.Max(durations)
+}
+
+func TestSteadyCallsEscapeAFalseClaimOfAnOverloadedNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		maxDuration := runSteadyCalls(t, newClientOfThreeNodes(t), 2000, func(current *attempt) error {
+			if current.index != 0 {
+				return nil
+			}
+			return newNetworkWideProblem()
+		})
+		if limit := 30 * time.Second; maxDuration > limit {
+			t.Errorf("the slowest call took %v, expected at most %v", maxDuration, limit)
+		}
+	})
+}
+
+func TestSteadyCallsStayWithTheirNodeWhileOthersConfirmTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClientOfThreeNodes(t)
+		var attemptCounts [3]atomic.Int64
+		runSteadyCalls(t, c, 2000, func(current *attempt) error {
+			attemptCounts[current.index].Add(1)
+			return newNetworkWideProblem()
+		})
+		firstCount, otherCount := attemptCounts[0].Load(), attemptCounts[1].Load()+attemptCounts[2].Load()
+		if otherCount > firstCount/8 || c.preferredIndex.Load() != 0 {
+			t.Errorf("the first node got %d attempts and the others %d, and node %d is preferred; expected at most an eighth as many, and 0",
+				firstCount, otherCount, c.preferredIndex.Load())
 		}
 	})
 }

@@ -163,7 +163,9 @@ func (q *Quota) AdmitRetry(member string, sizeBytes int) bool {
 func (q *Quota) IsNetworkOverloaded() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return (q.network.GetReachedBudgetBytes() > 0 || q.retries.followsBudget) && !q.network.IsCatchingUp()
+	// Refusals for a limit of this node keep the allowance active after the overload, so the blocks must still be large.
+	isDraining := q.retries.followsBudget && 2*q.networkBytes >= q.ctx.Tuning().Batches.FloorBytesPerSlot
+	return (q.network.GetReachedBudgetBytes() > 0 || isDraining) && !q.network.IsCatchingUp()
 }
 
 // isBelowLimit requires mutex.

@@ -238,6 +238,25 @@ func TestLimitFollowsAReducedBudgetBeforeTheNextBlock(t *testing.T) {
 	}
 }
 
+func TestRefusalsOfANarrowLinkAreNotNetworkWideAfterAnOverload(t *testing.T) {
+	const ownBytes = 100_000
+	m, network := newLinkModel(), new(fakeNetworkLoad)
+	m.quota.network = network
+	floorBytes := m.quota.ctx.Tuning().Batches.FloorBytesPerSlot
+	for _, phase := range []struct {
+		budgetBytes, blockBytes int
+		isNetworkWide           bool
+	}{{floorBytes, floorBytes, true}, {0, floorBytes * 7 / 8, true}, {0, ownBytes, false}} {
+		network.budgetBytes, m.quota.ctx.LastBlockBytes = phase.budgetBytes, phase.blockBytes
+		for range 5 {
+			m.runSlot(10*ownBytes, ownBytes)
+		}
+		if actual := m.quota.IsNetworkOverloaded(); actual != phase.isNetworkWide {
+			t.Errorf("IsNetworkOverloaded is %t with blocks of %d bytes, expected %t", actual, phase.blockBytes, phase.isNetworkWide)
+		}
+	}
+}
+
 func TestManyNodesTogetherAdmitAtMostTwoBlocksOfAReachedBudget(t *testing.T) {
 	const validatorCount, budgetBytes = 640, 4_400_000
 	m := newLinkModel()
