@@ -16,4 +16,4 @@ An incomplete backup at first exited with 0, and [now exits with 3](incomplete-b
 **Remains.** An encrypted key has no checksum outside its encryption, so a changed character of its ciphertext shows only with the passphrase. The vote index, the history tree and the watermarks are copied but not parsed, since a restored node replaces them if they are damaged.
 
 **Checked** with homes of all five releases, with 40 backups of a pruning node under load, and with the middle half of each kind of file zeroed. That showed that `votes.log` was still unread, which is now a warning of the backup, and [an error of the export](export-names-all-missing-data.md)
-(`TestDamageInsideTheVoteLogIsReported`).
+(`TestOnlyAnInterruptedWriteIsNotReported`).

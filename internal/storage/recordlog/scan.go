@@ -2,16 +2,11 @@ package recordlog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"io"
 )
 
-const (
-	markerSearchBytes = 64 << 10
-	// maxTornBytes bounds the part of a record that DiscardTornTail attributes to an interrupted write.
-	maxTornBytes = 8 << 10
-)
+const markerSearchBytes = 64 << 10
 
 // Scan calls visit, in order, for each intact record at or after offset; visit
 // may keep the payload. Damaged ranges are skipped. So after a power loss any
@@ -43,42 +38,6 @@ func (l *Log) AdoptMarker(offset uint64) {
 	if _, record, err := readRecordAt(l.file, max(offset, FirstOffset), l.size); err == nil {
 		l.marker = marker(record)
 	}
-}
-
-// HasDamagedTail reports whether the bytes from offset on, among which Scan has found no
-// record, are more than the start of one record, as an interrupted write or copy leaves it.
-func (l *Log) HasDamagedTail(offset uint64) (bool, error) {
-	if offset+FrameBytes > l.size || l.size-offset > FrameBytes+MaxRecordBytes {
-		return offset+FrameBytes <= l.size, nil
-	}
-	tail := make([]byte, l.size-offset)
-	if err := readFull(l.file, tail, offset); err != nil {
-		return false, err
-	}
-	location := parseFrame(offset, tail)
-	// A whole record whose length is damaged passes its checksum with the actual length.
-	binary.BigEndian.PutUint32(tail[markerBytes:], uint32(len(tail)-FrameBytes))
-	return location.End() <= l.size || marker(tail) != l.marker || computeChecksum(offset, tail) == location.Checksum, nil
-}
-
-// DiscardTornTail makes the next Append overwrite what follows the last intact record, if that is what a full disk
-// or a power loss leaves: a part of a small record, and then zeros. It keeps all bytes before syncedOffset.
-func (l *Log) DiscardTornTail(syncedOffset uint64) error {
-	endOffset := max(syncedOffset, FirstOffset)
-	if err := l.Scan(endOffset, func(location Location, _ []byte) error {
-		endOffset = location.End()
-		return nil
-	}); err != nil {
-		return err
-	}
-	for offset := endOffset + maxTornBytes; offset < l.size; offset += markerSearchBytes {
-		window := make([]byte, min(markerSearchBytes, l.size-offset))
-		if err := readFull(l.file, window, offset); err != nil || bytes.Count(window, []byte{0}) < len(window) {
-			return err
-		}
-	}
-	l.SetAppendOffset(endOffset)
-	return nil
 }
 
 // findMarker returns the offset of the first marker at or after offset, or the

@@ -12,8 +12,8 @@ import (
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
-// CheckFiles returns an error for each log of votes or evidence in directory that has damage before its last
-// intact record. A running node may be appending after that one. It writes nothing. otherFormats has further logs by file name.
+// CheckFiles returns an error for each log of votes or evidence in directory that has damage, other than an
+// interrupted write after its last intact record. It writes nothing. otherFormats has further logs by file name.
 func CheckFiles(fs vfs.FS, directory string, otherFormats map[string]recordlog.Format) (damage []error) {
 	formats := map[string]recordlog.Format{
 		votesName + fileExtension:   getFormat(votesName, votesVersion),
@@ -41,6 +41,13 @@ func checkLog(fs vfs.FS, path string, format recordlog.Format) error {
 		damagedBytes, offset = damagedBytes+location.Offset-offset, location.End()
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	tailBytes, isTailDamaged, err := log.InspectTail(offset)
+	if isTailDamaged {
+		damagedBytes += tailBytes
+	}
 	if err == nil && damagedBytes > 0 {
 		err = fmt.Errorf("%d bytes are damaged", damagedBytes)
 	}

@@ -11,26 +11,49 @@ import (
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
-func TestDamageInsideTheVoteLogIsReported(t *testing.T) {
-	const path = votesName + fileExtension
-	fs := vfs.NewMem()
-	log := testnet.Must(recordlog.Open(fs, path, getFormat(votesName, votesVersion), nil))
-	var locations []recordlog.Location
-	for range 3 {
-		locations = append(locations, testnet.Must(log.Append([]byte("votes"))))
+func TestOnlyAnInterruptedWriteIsNotReported(t *testing.T) {
+	const path, sectorBytes, payloadBytes = votesName + fileExtension, 512, 300
+	const lastOffset = recordlog.FirstOffset + 2*(recordlog.FrameBytes+payloadBytes)
+	const endOffset = lastOffset + recordlog.FrameBytes + 2*sectorBytes
+	for name, test := range map[string]struct {
+		transform    func([]byte)
+		expectsError bool
+	}{
+		"unwritten record":     {func(content []byte) { clear(content[lastOffset:]) }, false},
+		"unwritten sector":     {func(content []byte) { clear(content[2*sectorBytes:]) }, false},
+		"first payload":        {func(content []byte) { content[recordlog.FirstOffset+recordlog.FrameBytes]++ }, true},
+		"last marker":          {func(content []byte) { content[lastOffset]++ }, true},
+		"last length":          {func(content []byte) { content[lastOffset+9]++ }, true},
+		"last payload":         {func(content []byte) { content[endOffset-1]++ }, true},
+		"zero inside a sector": {func(content []byte) { content[endOffset-1] = 0 }, true},
+	} {
+		fs := vfs.NewMem()
+		log := testnet.Must(recordlog.Open(fs, path, getFormat(votesName, votesVersion), nil))
+		for _, sizeBytes := range []int{payloadBytes, payloadBytes, 2 * sectorBytes} {
+			testnet.Must(log.Append(bytes.Repeat([]byte{1}, sizeBytes)))
+		}
+		test.transform(testnet.Must(fs.UnsafeGetFileDataBuffer(path)))
+		damage := CheckFiles(fs, "", nil)
+		if isReported := len(damage) == 1 && strings.Contains(damage[0].Error(), path); isReported != test.expectsError {
+			t.Errorf("%s: the damage is %v, expected that of %s: %t", name, damage, path, test.expectsError)
+		}
 	}
-	content := testnet.Must(fs.UnsafeGetFileDataBuffer(path))
-	if content[locations[2].End()-1]++; len(CheckFiles(fs, "", nil)) > 0 {
-		t.Errorf("the damage is %v, expected none for an incomplete last record", CheckFiles(fs, "", nil))
-	}
-	content[locations[0].End()-1]++
-	if damage := CheckFiles(fs, "", nil); len(damage) != 1 || !strings.Contains(damage[0].Error(), path) {
-		t.Errorf("the damage is %v, expected that of %s", damage, path)
+}
+
+func TestShortRecordLeavesNoRestOfATornOne(t *testing.T) {
+	f := newFixture(t, 3)
+	testnet.Must(f.votes.file.Append(bytes.Repeat([]byte{1}, 2000)))
+	f.rewriteFile(votesName, func(content []byte) []byte { return content[:len(content)-1] })
+	f.reopenFiles()
+	f.mustAddVotes(Permitted, newLink(0, 1, 0), 0)
+	if damage := CheckFiles(f.memory, f.directory, nil); len(damage) > 0 {
+		t.Errorf("the damage is %v, expected none", damage)
 	}
 }
 
 func TestOnlyAnInterruptedWriteIsNotReportedAfterARestart(t *testing.T) {
 	tearLastRecord := func(content []byte) []byte { return content[:len(content)-1] }
+	damageLastRecord := func(content []byte) []byte { content[len(content)-1]++; return content }
 	appendBytes := func(value byte) func([]byte) []byte {
 		return func(content []byte) []byte { return append(content, bytes.Repeat([]byte{value}, 100_000)...) }
 	}
@@ -44,7 +67,8 @@ func TestOnlyAnInterruptedWriteIsNotReportedAfterARestart(t *testing.T) {
 		"power loss":           {4, appendBytes(0), false},
 		"long damage":          {4, appendBytes(1), true},
 		"truncated checkpoint": {3, tearLastRecord, true},
-		"damaged checkpoint":   {3, func(content []byte) []byte { content[len(content)-1]++; return content }, true},
+		"damaged checkpoint":   {3, damageLastRecord, true},
+		"damaged last record":  {4, damageLastRecord, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 3)
