@@ -13,8 +13,8 @@ import (
 	"marlowe.example/marrow/verify"
 )
 
-// writeRetryBlocks paces the attempts, and the warnings, after a failed write.
-const writeRetryBlocks = 1800
+// After a failed write, writeRetryBlocks separate the attempts, and writeWarningBlocks the warnings.
+const writeRetryBlocks, writeWarningBlocks = 4, 1800
 
 // Chain is the node's finalized tip.
 type Chain interface {
@@ -56,9 +56,10 @@ type CheckpointStore struct {
 	conflict error
 	// checkedRevision is the registry revision that stored is known to describe, or nil.
 	checkedRevision *uint64
-	nextWriteHeight uint64
 	isWriting       bool
 	writeErr        error
+
+	nextWriteHeight, nextWarningHeight uint64
 }
 
 // Open loads the checkpoint in file, if any, and keeps it current. If file.FS is nil,
@@ -192,7 +193,10 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 			return
 		}
 		s.checkedRevision, s.nextWriteHeight = nil, header.Height+writeRetryBlocks
-		s.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
+		if header.Height >= s.nextWarningHeight {
+			s.nextWarningHeight = header.Height + writeWarningBlocks
+			s.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
+		}
 	})
 }
 
