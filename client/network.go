@@ -36,12 +36,18 @@ func (c *nodePool) checkNetwork(ctx context.Context, node *endpoint, r request, 
 }
 
 // checkGenesisHash makes the first hash the expected one, unless Config.Genesis has set that.
+// A zero hash names no network: a proxy has answered with other JSON.
 func (c *nodePool) checkGenesisHash(hash types.Hash) error {
-	if c.networkHash.Load() == nil {
+	isMissing := hash == types.Hash{}
+	if !isMissing && c.networkHash.Load() == nil {
 		c.networkHash.CompareAndSwap(nil, &hash)
 	}
-	if expected := *c.networkHash.Load(); hash != expected {
-		return fmt.Errorf("%w: its genesis hash is %v, expected %v", ErrOtherNetwork, hash, expected)
+	switch expected := c.networkHash.Load(); {
+	case expected == nil || hash == *expected:
+		return nil
+	case isMissing:
+		return markInvalid(fmt.Errorf("genesis_hash is missing, expected %v", *expected))
+	default:
+		return fmt.Errorf("%w: its genesis hash is %v, expected %v", ErrOtherNetwork, hash, *expected)
 	}
-	return nil
 }

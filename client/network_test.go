@@ -62,6 +62,30 @@ func TestFailoverNeverReadsAnotherNetwork(t *testing.T) {
 	}
 }
 
+func TestStatusWithoutAGenesisHashNamesNoNetwork(t *testing.T) {
+	t.Parallel()
+	network := apitest.NewNetwork(t, testnet.Config{})
+	var isEmpty atomic.Bool
+	proxyURL := startInterceptor(t, network.AddNode(apitest.Options{}).URL, func(w http.ResponseWriter, r *http.Request, node *httputil.ReverseProxy) {
+		if isEmpty.Load() {
+			_, _ = io.WriteString(w, "{}")
+		} else {
+			node.ServeHTTP(w, r)
+		}
+	})
+	for _, genesis := range []*types.Genesis{network.Genesis, nil} {
+		c := testnet.Must(client.New(client.Config{URLs: []string{proxyURL}, Genesis: genesis, MaxAttempts: 1}))
+		isEmpty.Store(true)
+		if _, err := c.GetStatus(t.Context()); errors.Is(err, client.ErrOtherNetwork) || (genesis != nil && !errors.Is(err, client.ErrInvalidResponse)) {
+			t.Errorf("an empty status gives the error %v, expected an invalid response of no other network", err)
+		}
+		isEmpty.Store(false)
+		if _, err := c.GetStatus(t.Context()); err != nil {
+			t.Errorf("the status after the repair gives the error %v", err)
+		}
+	}
+}
+
 func TestStreamWithoutGenesisLeavesANodeThatIsBehind(t *testing.T) {
 	t.Parallel()
 	config := testnet.Config{Edit: func(genesis *types.Genesis) { genesis.Time = time.Unix(1_700_000_000, 0).UTC() }}
