@@ -491,6 +491,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A backup that lacked blocks exited with 0](incomplete-backup-exited-with-0.md)
 - [A power cut removed files that a command had reported as written](output-files-lost-in-a-power-cut.md)
 - [After a power loss, `genesis export` refused a home that had lost no vote](torn-vote-log-counted-as-damage.md)
+- [Damage at the end of a log of votes let an offender keep its deposit](damaged-tail-of-a-vote-log.md)
 - [A successor from a backup lacked a settled transfer](export-accepted-a-backup.md)
 - [Restores in quick succession lose old blocks](restores-before-the-backfill.md)
 - [One start of commit 3c61a0d on a pruned home of protocol version 4 erased its ledger](rollback-erased-version-4-home.md)
@@ -695,6 +696,8 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A gateway exited at its start if its token was away, or its nodes answered falsely](gateway-exited-at-its-start.md)
 - [One node that omitted events blocked an inbox](omitting-node-blocked-an-inbox.md)
 - [An outdated checkpoint and half a pair had no alert](protections-without-an-alert.md)
+- [The trusted checkpoint stayed outdated for an hour after its repair](checkpoint-retry-after-an-hour.md)
+- [A proxy's `{}` counted as another network](empty-status-named-a-network.md)
 - [A node never used a tmpfs that was unusable at its start](tmpfs-unusable-at-start.md)
 - [`audit` passed a store that had lost its blocks](audit-of-a-truncated-store.md)
 - [Backup and restore did not follow a symlinked data directory](backup-of-a-symlinked-data-directory.md)
