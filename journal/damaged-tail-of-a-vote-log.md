@@ -10,6 +10,6 @@ A start fills the torn part with zeros, since its rest after a shorter record wo
 
 **Cost.** A power loss that leaves a hole and then a part of a record now needs `--lost-votes`. In 16 rounds of power cuts and full disks under seven nodes, no backup reported lost votes.
 
-**Remains.** A synced tail that is truncated, or whose last sectors read as zeros, looks like an interrupted write.
+**Remains.** A synced tail that is truncated, or whose last sectors read as zeros, looks like an interrupted write. A fix needs a durable record of the synced length (`TestTruncationOfSyncedVotesIsReported`).
 
 **Tests.** `TestOnlyAnInterruptedWriteIsNotReported`, which replaces a test that accepted a damaged last record, its counterpart after a restart, and `TestShortRecordLeavesNoRestOfATornOne`.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/storage/recordlog"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 )
 
@@ -38,6 +39,18 @@ func TestOnlyAnInterruptedWriteIsNotReported(t *testing.T) {
 			t.Errorf("%s: the damage is %v, expected that of %s: %t", name, damage, path, test.expectsError)
 		}
 	}
+}
+
+func TestTruncationOfSyncedVotesIsReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "A log of votes can lose its end unnoticed.", "CheckFiles reports no damage", func(t *testing.T) {
+		f := newFixture(t, 3)
+		f.mustAddVotes(Permitted, newLink(0, 1, 0), 0)
+		requireNoError(t, f.Sync())
+		f.rewriteFile(votesName, func(content []byte) []byte { return content[:len(content)-1] })
+		if len(CheckFiles(f.memory, f.directory, nil)) == 0 {
+			t.Error("CheckFiles reports no damage, expected that of a synced record")
+		}
+	})
 }
 
 func TestShortRecordLeavesNoRestOfATornOne(t *testing.T) {
