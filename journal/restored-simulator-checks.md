@@ -23,3 +23,22 @@ Three exemptions stay.
 
 The check was wrong. Of two archive nodes, one was gone and the other erased. The remaining validator kept only its member's IDs. It had pruned its lists, which a copy reads, and not yet
 its tables, which made the check count it as a source. No disk had those lists, so no fix of the node is possible. `TestErasedArchiveNodeNeedsIDsOnlyWhileAPeerCanListThem` scripts both sides of that boundary.
+
+## Seeds with the restored checks
+
+No seed had a fork, a conflicting permit or a false penalty. A sweep that was stopped is listed only if a seed had failed by then.
+
+| Test | Code | Seeds | Failing | `permanent_wait` |
+| --- | --- | --- | --- | --- |
+| Sparse faults | Before the fixes | 250 from 0 | 92, 107, 181, 199 | |
+| `TestRandomFaults` | The first `permanent_wait` check | From 0, stopped | 303 | |
+| Sparse faults | Paced vote checks | 250 from 0 | None | 5 |
+| `TestRandomFaults` | The same | 500 from 160 | None | 15 |
+| `TestRandomFailovers` | The same | 500 from 0, and from 500 until stopped | [533](standby-missed-the-proposal.md) | 97 of the 500 |
+| `TestRandomFailovers` | 5a6e9b01, before a rebase | 2,000 from 1000 | None | 318 |
+| `TestRandomFaults` | The same | 500 each from 1000 and 2000 | 1213, 1311, 2115 | 52 |
+| Open payments; unequal hosts | Shortly before c7ccb4b0 | 200 each from 100 | 279; none | 8; 8 |
+| `TestRandomFaults` | c7ccb4b0 | 300 each from 4000, 5000, 6000 and 7000 | None | 49 |
+| `TestRandomFailovers` | c7ccb4b0 | The same | None | 189 |
+
+The correction for seed 1213 has no script of its own. Seed 501093 of [the failover runs](failover-seeds.md) was not traced further.
