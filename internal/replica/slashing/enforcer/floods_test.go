@@ -183,3 +183,31 @@ func TestHalvesBehindAFloodArePenalizedWithinThreeViews(t *testing.T) {
 	c.runViews(3)
 	c.requirePenalties(offender)
 }
+
+// queueingPeers finds a queue on the link, so the vote checks of each block stay at their first step. The cap has that effect among 640 peers.
+type queueingPeers struct{ Peers }
+
+func (queueingPeers) MeasureLinkQueueing(maxQueueing time.Duration, done func(time.Duration)) {
+	done(maxQueueing)
+}
+
+// Node 0 reconnects, so it and node 14 owe each other all their overdue votes again. Both halves are beyond the quota.
+func TestHalvesMeetAfterAReconnectionBehindAFlood(t *testing.T) {
+	t.Parallel()
+	const offender = 15
+	c, holders := newCluster(t, 16), []int{0, 14}
+	flood := slices.Collect(slices.Chunk(c.signHarmlessVotes(4*voteindex.MaxForwardedVotes, offender), voteindex.MaxForwardedVotes))
+	for index, votes := range flood {
+		c.nodes[holders[index%2]].Submit("test", votes, nil, func([]Verdict) {})
+	}
+	c.runViews(8)
+	for index, id := range holders {
+		c.floodNode(id, offender, "test")
+		c.requireStatus(StatusQuotaExceeded, id, c.signVote(5000+uint64(index), 6000, offender))
+		c.nodes[id].peers = queueingPeers{c.nodes[id].peers}
+	}
+	clear(c.nodes[0].voteChecks.cursors)
+	delete(c.nodes[14].voteChecks.cursors, c.nodes[0].process.Peer)
+	c.runViews(6)
+	c.requirePenalties(offender)
+}

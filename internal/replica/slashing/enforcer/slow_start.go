@@ -9,7 +9,7 @@ const (
 	initialSentVotes, minVotesPerRequest = 256, 12
 	// The slot over drainDivisor after a step of vote checks, the link's queue must be below the slot over maxQueueingDivisor.
 	drainDivisor, maxQueueingDivisor = 16, 40
-	// The answer to a copy is late after the slot over lateAnswerDivisor.
+	// The answer to a copy or a vote check is late after the slot over lateAnswerDivisor.
 	lateAnswerDivisor = 8
 )
 

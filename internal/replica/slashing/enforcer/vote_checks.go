@@ -199,11 +199,14 @@ func (e *Enforcer) sendVoteCheck(peer wire.Peer, cursor *checkCursor) {
 	for index := range request {
 		request[index] = overdue[index].Aggregate
 	}
-	lastSequence := overdue[len(request)-1].sequence
+	lastSequence, sentAt := overdue[len(request)-1].sequence, e.ctx.Elapsed()
 	cursor.isWaiting, cursor.allowedCount = true, cursor.allowedCount-len(request)
 	loop.Call(e.ctx, peer, wire.KindVoteCheckRequest, &request, voteCheckTimeoutSlots*e.ctx.Slot, func(_ *voteCheckResponse, err error) {
 		if cursor.isWaiting = false; err == nil {
-			cursor.acknowledgedSequence = lastSequence
+			// The steps of allowVoteChecks add as many votes as they allow, so a peer that is behind needs more to catch up.
+			if cursor.acknowledgedSequence = lastSequence; !e.isAnswerLate(sentAt) {
+				cursor.allowedCount = max(cursor.allowedCount, 2*len(request))
+			}
 			e.sendVoteCheck(peer, cursor)
 		}
 	})
