@@ -44,6 +44,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [How evidence and stray votes reach a block](evidence-dissemination.md)
 - [Floods by an offender](stray-vote-floods.md)
 - [Vote checks filled narrow links](vote-checks-filled-narrow-links.md)
+- [A peer that was behind with vote checks never caught up](vote-checks-never-caught-up.md)
 - [Finding a fork](fork-detection.md)
 - [Proofs that skip eras](skipping-eras.md)
 - [Checkpoints that nodes and clients keep](trusted-checkpoints.md)
@@ -282,6 +283,8 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A slow primary yielded to a standby that nobody could register](slow-primary-yielded-in-a-mass-restart.md)
 - [A host that took over during a view never got its proposal](standby-missed-the-proposal.md)
 - [The manual let an operator end a pair during a wait](pair-ended-during-a-wait.md)
+- [The record of a pair kept a host from going back to 6412435f](pair-record-blocked-a-downgrade.md)
+- [The record of another key ended a pair](record-of-another-key-ended-a-pair.md)
 - [Failover pairs with a third of the stake](pairs-with-a-third.md)
 - [A relayed standby counted as validator 0](relayed-standby-counted-as-validator-zero.md)
 - [Replaced primaries forked the ledger in a second partition](replaced-primaries-stayed-active.md)

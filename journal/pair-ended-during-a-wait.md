@@ -5,7 +5,7 @@ The network waited, as it should. The operator disabled the standby and deleted 
 
 **Cause.** The deletion states what a confirmation states, but the manual gave it no condition. The run is outside condition B, because a pair is known only while both disks keep the record.
 
-**Fix.** The record of the pair is also stored with the watermarks, so a node can tell a deleted file from one that never existed. The deletion is now only the operator's statement that the other host is disabled.
+**Fix.** The watermarks also say whether a record exists, so a node can tell a deleted file from one that never existed. The deletion is now only the operator's statement that the other host is disabled.
 The pair ends once the process has been `active` for two blocks, and the slot of its tip has ended after its start. If the other host appears before that, the file is written again.
 
 **What failed.** The first fix was a condition in the manual: two blocks at an `active` node. That condition alone is unsound. A quorum of restored validators makes the primary active,

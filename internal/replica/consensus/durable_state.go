@@ -23,18 +23,15 @@ const hungDiskDelay = 4 * time.Second
 // storedProofs is what the signer keeps with its watermarks.
 type storedProofs struct {
 	protocol.Status
+	// lost ends with nil while the disk has a pairRecord. 6412435f skips that entry, and would refuse a further field.
 	lost []*protocol.Proof
-	pair *pairRecord
 }
 
-// Code omits the trailing fields that are empty.
+// Code omits an empty list of lost proofs.
 func (s *storedProofs) Code(c *codec.Coder) {
 	s.Status.Code(c)
-	if len(s.lost) > 0 || s.pair != nil || c.HasInput() {
-		codec.SliceFunc(c, &s.lost, maxLostProofs, func(proof **protocol.Proof) { codec.Optional(c, proof) })
-	}
-	if s.pair != nil || c.HasInput() {
-		codec.Optional(c, &s.pair)
+	if len(s.lost) > 0 || c.HasInput() {
+		codec.SliceFunc(c, &s.lost, maxLostProofs+1, func(proof **protocol.Proof) { codec.Optional(c, proof) })
 	}
 }
 
@@ -45,8 +42,10 @@ type durableState struct {
 	lostProofs []*protocol.Proof
 	// isRolledBack says that the disk is known to have lost state, and that the process has not been active since.
 	isRolledBack bool
-	// pairRecord is immutable, or nil. It shares the file of the watermarks, so no disk can lose it and keep those.
+	// pairRecord is immutable, or nil. The file of the watermarks says whether there is one, so no disk can lose it and keep those.
 	pairRecord *pairRecord
+	// hadPairRecord is what that file said at the start.
+	hadPairRecord bool
 
 	// waiting groups the callers of afterStore into one fsync.
 	waiting   []func(stored *protocol.Status)
@@ -83,7 +82,7 @@ func (s *durableState) restoreStatus(record signer.Stored) (lastSignedView *type
 	if err := codec.Decode(record.Proofs, &stored); err != nil {
 		return nil, fmt.Errorf("decode the stored proofs: %w", err)
 	}
-	s.pairRecord = stored.pair
+	s.hadPairRecord = slices.Contains(stored.lost, nil)
 	hasLostBlocks := stored.Finality.Header.Height > s.status.GetHeight()
 	for _, proof := range append(stored.lost, &stored.Finality, stored.Certified, stored.Permitted) {
 		if proof == nil || !s.status.IsHigher(proof) {
@@ -162,7 +161,10 @@ func (s *durableState) isHung() bool {
 // signs (rule 1). done, unless nil, gets the proofs that were stored. LaneDisk is FIFO,
 // so signatures leave in the order in which they were decided.
 func (s *durableState) storeAndSign(request signer.Request, done func(response signer.Response, stored *protocol.Status)) {
-	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs), pair: s.pairRecord}
+	stored := &storedProofs{Status: *s.status.Content(), lost: slices.Clone(s.lostProofs)}
+	if s.pairRecord != nil {
+		stored.lost = append(stored.lost, nil)
+	}
 	s.requestTimes = append(s.requestTimes, s.ctx.Elapsed())
 	if request.Fence == nil {
 		request.Fence = s.buildFence()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
@@ -64,28 +65,27 @@ type pairState struct {
 	listedHeight uint64
 }
 
-// loadRecord counts a damaged record as one of the own key.
+// loadRecord counts a damaged record as one of the own key, and that of another key as a deleted one.
 func (p *pairState) loadRecord() error {
+	own, isKnown := p.tip.FindNodeByKey(p.TransportKey.PublicKey())
+	record := new(pairRecord)
 	payload, err := recordlog.ReadFile(p.FS, p.PartnerPath, pairRecordFormat)
+	if err == nil {
+		err = codec.Decode(payload, record)
+	}
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		if p.durable.pairRecord != nil {
-			p.ctx.Logger.Warn("the record of the failover pair was deleted; the pair ends once this node is active and has finalized new blocks",
-				"path", p.PartnerPath)
-			p.ending = &pairEnding{startTime: p.ctx.Now()}
-		}
-		return nil
 	case errors.Is(err, recordlog.ErrDamaged):
 		p.ctx.Logger.Warn("the record of the failover pair is damaged; the key counts as a pair", "path", p.PartnerPath)
-		own, _ := p.tip.FindNodeByKey(p.TransportKey.PublicKey())
 		p.durable.pairRecord = &pairRecord{node: own.ID, height: p.tip.Height}
-		return nil
-	case err == nil:
-		p.durable.pairRecord = new(pairRecord)
-		err = codec.Decode(payload, p.durable.pairRecord)
-	}
-	if err != nil {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("read %s: %w", p.PartnerPath, err)
+	case err == nil && (!isKnown || record.node == own.ID):
+		p.durable.pairRecord = record
+	case p.durable.hadPairRecord:
+		p.ctx.Logger.Warn("the record of the failover pair was deleted or replaced; the pair ends once this node is active and has finalized new blocks",
+			"path", p.PartnerPath)
+		// The record's height is lost, so no block that lists a second address may delete it.
+		p.durable.pairRecord, p.ending = &pairRecord{node: own.ID, height: math.MaxUint64}, &pairEnding{startTime: p.ctx.Now()}
 	}
 	return nil
 }
@@ -155,7 +155,7 @@ func (p *pairState) advanceEnding() {
 	}
 }
 
-// replaceRecord stores record, which can be nil, with the watermarks.
+// replaceRecord stores with the watermarks whether record is nil.
 func (p *pairState) replaceRecord(record *pairRecord) {
 	p.durable.pairRecord, p.ending = record, nil
 	p.durable.storeAndSign(signer.Request{}, nil)

@@ -4,11 +4,14 @@ import (
 	"slices"
 	"testing"
 
+	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica"
 	"marlowe.example/marrow/internal/replica/consensus/fencing"
 	"marlowe.example/marrow/internal/replica/consensus/protocol"
 	"marlowe.example/marrow/internal/replica/peers"
+	"marlowe.example/marrow/internal/replica/signer"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/storage/recordlog"
 	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/types"
@@ -264,6 +267,36 @@ func TestDeletionOfItsRecordEndsAnUnlistedPair(t *testing.T) {
 	s.requireMassRestartWithout(standby)
 }
 
+// A validator can go back to 6412435f until protocol version 6 starts.
+func TestStoredProofsOfAnUnlistedPairKeepTheLayoutOf6412435f(t *testing.T) {
+	s := startScript(t, Config{})
+	primary := s.Hosts[0]
+	s.startStandbys(0)
+	s.WaitForBlocks(2, primary)
+	primary.Kill()
+	disk, directory := primary.locateData()
+	testnet.Must(disk.Stat(disk.PathJoin(directory, replica.PartnerFile)))
+	opened, stored, err := signer.Open(signer.Config{FS: disk, Path: disk.PathJoin(directory, replica.WatermarksFile)})
+	testnet.Must(0, err)
+	testnet.Must(0, opened.Close())
+	if err := codec.Decode(stored.Proofs, new(releasedProofs)); err != nil {
+		t.Errorf("6412435f cannot decode the stored proofs: %v", err)
+	}
+}
+
+// releasedProofs has the decoder of 6412435f for the proofs that are stored with the watermarks.
+type releasedProofs struct {
+	protocol.Status
+	lost []*protocol.Proof
+}
+
+func (p *releasedProofs) Code(c *codec.Coder) {
+	const maxLostProofs = 6
+	if p.Status.Code(c); c.HasInput() {
+		codec.SliceFunc(c, &p.lost, maxLostProofs, func(proof **protocol.Proof) { codec.Optional(c, proof) })
+	}
+}
+
 // deletePairRecord restarts h without the file that the operator deletes to end a pair.
 func deletePairRecord(h *Host) {
 	h.Kill()
@@ -272,8 +305,22 @@ func deletePairRecord(h *Host) {
 	h.Start()
 }
 
-// The standby finalizes with 52%, which is then restored. Validator 3 returns last, with blocks from before the takeover.
 func TestDeletionOfItsRecordEndsNoPairDuringAWait(t *testing.T) {
+	checkPairOutlastsAWait(t, deletePairRecord)
+}
+
+func TestRecordOfAnotherKeyEndsNoPairDuringAWait(t *testing.T) {
+	checkPairOutlastsAWait(t, func(h *Host) {
+		disk, directory := h.locateData()
+		payload, format := encodeFields(uint32(h.Node+1), uint64(1)), recordlog.Format{Name: "partner", Version: 1}
+		testnet.Must(0, recordlog.WriteFile(disk, disk.PathJoin(directory, replica.PartnerFile), format, payload))
+		h.Start()
+	})
+}
+
+// checkPairOutlastsAWait passes the stopped primary to startWithoutRecord. Before that, its standby finalizes with 52%, which is
+// then restored. Validator 3 returns last, with blocks from before the takeover.
+func checkPairOutlastsAWait(t *testing.T, startWithoutRecord func(*Host)) {
 	t.Parallel()
 	for _, oldBlockCount := range []uint64{0, 3} {
 		s := NewScript(t, Config{Stakes: []uint64{26, 26, 18, 30}, Trace: getTrace()})
@@ -290,7 +337,7 @@ func TestDeletionOfItsRecordEndsNoPairDuringAWait(t *testing.T) {
 			restore()
 		}
 		s.allowRequiredWaits()
-		deletePairRecord(primary)
+		startWithoutRecord(primary)
 		s.WaitForRole(peers.RoleActive, primary)
 		s.Hosts[3].Start()
 		s.requireNoBlockAt(s.Hosts[3], 12)
