@@ -6,8 +6,11 @@
 
 **Fix.** `newRepeatResult` leaves it pending if its tag equals that of the paid payment, and names that payment. That also holds if the ledger has rejected a concurrent copy, and for a pacs.028 about such a copy.
 
+**The first fix missed a case,** which a second tester found. A gateway recognizes a message with a new `CreDtTm` only after those checks, and so reported such a copy's receipt as `RJCT`.
+It now calls `ExplainRejectedResends` on its final results. If that lookup fails, the outcome is unknown.
+
 **Rejected.** The expected failure asked for `ACSC`. But each message can number its payments from 1, so two equal fees of one day would both be confirmed, and one paid.
 
-**Tests.** `TestResentPaymentWithOnlyAnInstructionIDIsNotRejected`. The case "only an InstrId" of `TestNewExportIsADuplicate` required the rejection, and now requires `PDNG`.
+**Tests.** `TestResentPaymentWithOnlyAnInstructionIDIsNotRejected` and `TestRejectedCopyWithOnlyAnInstructionIDStaysPendingUnderANewCreationTime`. The case "only an InstrId" of `TestNewExportIsADuplicate` required the rejection, and now requires `PDNG`.
 
 **Cost.** A rerun makes one more lookup for each such copy that the ledger has rejected. A hub must look the named payment up.

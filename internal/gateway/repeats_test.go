@@ -228,3 +228,29 @@ func TestReorderedUnequalReturnsOfOnePaymentAreNeitherPaidAgainNorRejected(t *te
 	payee.postPayment(formatTransactions("TxInf", first, second, other)).requireCodes(http.StatusOK, "ACSC ACSC ACSC")
 	payer.requireBalance("member0/1", "99999835.00", "0.00")
 }
+
+func TestRejectedCopyWithOnlyAnInstructionIDStaysPendingUnderANewCreationTime(t *testing.T) {
+	n := startNetwork(t)
+	hub := n.startGateway(0)
+	formatCopy := func(messageID, creationTime string) string {
+		return strings.NewReplacer("2026-01-05T09:00:00Z", "2020-01-05T"+creationTime,
+			"</IntrBkSttlmAmt>", "</IntrBkSttlmAmt><IntrBkSttlmDt>2020-01-05</IntrBkSttlmDt>").
+			Replace(formatCreditTransfer(messageID, testPayment{references: "<InstrId>1</InstrId>", amount: "1", to: "member1/0"}))
+	}
+	messageIDs, options := []string{"first", "concurrent"}, hub.gateway.fileOptions
+	options.Now = time.Now()
+	var transactions [][]byte
+	for _, messageID := range messageIDs {
+		transfers := testnet.Must(payment.ParseMessage([]byte(formatCopy(messageID, "09:00:00Z")), options)).Transfers
+		transaction := types.Transaction{Member: "member0", Expiry: time.Now().Add(client.DefaultLifetime), Transfers: transfers}
+		transactions = append(transactions, testnet.Must(transaction.Sign(n.Genesis.Hash(), n.keys[0])))
+	}
+	for index, result := range testnet.Must(n.newClient(n.Nodes[0].API).SubmitAndWait(t.Context(), transactions...)) {
+		if answer := hub.postPayment(formatCopy(messageIDs[index], "09:00:05Z")); result.Outcomes[0].Status == types.StatusSettled {
+			answer.requireCodes(http.StatusOK, "ACSC")
+		} else {
+			answer.requireCodes(http.StatusConflict, "PDNG NARR").requireAnswer(http.StatusConflict, "was settled at height")
+		}
+	}
+	hub.requireBalance("member0/1", "99999999.00", "0.00")
+}

@@ -106,6 +106,7 @@ func (g *Gateway) settleFile(ctx context.Context, file *payment.File, turn *answ
 	} else if refusal, err = g.checkAndSend(ctx, &r, startedAt); refusal != nil {
 		return nil, refusal
 	}
+	err = cmp.Or(err, r.ExplainRejectedResends(ctx))
 	results = r.Results
 	for index := range results {
 		result := &results[index]

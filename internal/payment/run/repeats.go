@@ -119,14 +119,23 @@ func MayRejectResend(receipt *types.Receipt) bool {
 	return receipt != nil && receipt.Reason == ReasonDuplicate && identity.DependsOnMessageID(receipt.ID, receipt.Memo)
 }
 
-// listRejectedResends returns the indexes of the transfers whose own receipts may reject such a resend.
-func (r *Run) listRejectedResends() (indexes []int) {
+// ExplainRejectedResends looks up the original of each transfer whose own receipt may reject such a resend, unless its
+// result has a Cause. After an error, those results are unknown.
+func (r *Run) ExplainRejectedResends(ctx context.Context) error {
+	var indexes []int
 	for index := range r.Results {
-		if transfer := &r.Transfers[index]; r.Results[index].Reason == ReasonDuplicate && identity.DependsOnMessageID(transfer.ID, transfer.Memo) {
+		result, transfer := &r.Results[index], &r.Transfers[index]
+		if result.Reason == ReasonDuplicate && result.Cause == nil && identity.DependsOnMessageID(transfer.ID, transfer.Memo) {
 			indexes = append(indexes, index)
 		}
 	}
-	return indexes
+	err := r.explainContested(ctx, indexes)
+	if err != nil {
+		for _, index := range indexes {
+			r.Results[index] = Result{Status: types.StatusUnknown}
+		}
+	}
+	return err
 }
 
 // describeRepeat returns the cause for transfer, whose secondaryID is that of original.

@@ -53,7 +53,7 @@ func (r *Run) CheckPayments(ctx context.Context) error {
 	if err := r.checkIDs(ctx, indexes); err != nil {
 		return err
 	}
-	if err := r.explainContested(ctx, r.listRejectedResends()); err != nil {
+	if err := r.ExplainRejectedResends(ctx); err != nil {
 		return err
 	}
 	if r.IsTable() {
