@@ -3,13 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -30,16 +27,11 @@ const (
 	maxPageMessageBytes = 8 << 20
 )
 
-var errPageFull = errors.New("the page has reached maxPageMessageBytes")
-
 // eventConverter converts the events of one page.
 type eventConverter struct {
 	*Gateway
 	writesISO bool
 	originals *semaphore.Weighted
-	// firstEvent is converted whatever messageBytes is, so that each page advances.
-	firstEvent   *client.Event
-	messageBytes atomic.Int64
 	// earlierReadCount is the number of earlier events that the conversion of the registered ones reads.
 	earlierReadCount int
 	// shiftsByHeight has the first block of each registered event for which needsFirstCursor holds.
@@ -84,17 +76,11 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentConversions)
 	c.originals = semaphore.NewWeighted(maxConcurrentOriginals)
-	results, isCovered := make([]*InboxEvent, len(events)), make([]bool, len(events)+1)
-	for index := 0; index < len(events) && err == nil && c.messageBytes.Load() < maxPageMessageBytes; index++ {
+	results, notices := make([]*InboxEvent, len(events)), make([]*iso20022.Notice, len(events))
+	for index := 0; index < len(events) && err == nil; index++ {
 		event := events[index]
-		if index == 0 {
-			c.firstEvent = event
-		}
 		convert := func() (err error) {
-			results[index], err = c.convertEvent(ctx, event)
-			if isCovered[index] = !errors.Is(err, errPageFull); !isCovered[index] {
-				return nil
-			}
+			results[index], notices[index], err = c.convertEvent(ctx, event)
 			return err
 		}
 		if c.citesOriginal(event) || c.needsFirstCursor(event) {
@@ -103,15 +89,20 @@ func (c *eventConverter) convertEvents(ctx context.Context, events []*client.Eve
 			err = convert()
 		}
 	}
+	if err = cmp.Or(group.Wait(), err); err != nil {
+		return nil, 0, err
+	}
+	// The messages are written in order, so that later events cannot use up maxPageMessageBytes.
 	converted := make([]InboxEvent, 0, len(events))
-	err = cmp.Or(group.Wait(), err)
-	eventCount = slices.Index(isCovered, false)
-	for _, result := range results[:eventCount] {
-		if result != nil {
-			converted = append(converted, *result)
+	for messageBytes := 0; eventCount < len(events) && messageBytes < maxPageMessageBytes; eventCount++ {
+		if result := results[eventCount]; result != nil {
+			if c.writesISO {
+				result.setMessage(events[eventCount], notices[eventCount])
+			}
+			converted, messageBytes = append(converted, *result), messageBytes+len(result.Message)
 		}
 	}
-	return converted, eventCount, err
+	return converted, eventCount, nil
 }
 
 // lookUpShared is a returns.OutcomeSource whose single IDs join the lookups of other events.
@@ -182,7 +173,8 @@ func classifyEvent(event *client.Event, member string) EventType {
 }
 
 // convertEvent returns nil for a message about a foreign payment. Nothing that another member sends makes it fail.
-func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) (*InboxEvent, error) {
+// The notice for its message is nil unless c.writesISO is set.
+func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) (*InboxEvent, *iso20022.Notice, error) {
 	converted := &InboxEvent{Type: classifyEvent(event, c.member), Cursor: event.GetResumeCursor(), Payment: Payment{
 		Member: event.From.Member, ID: event.ID, Status: cmp.Or(event.Status, types.StatusSettled), ReasonCode: event.ReasonCode,
 		From: event.From, To: event.To, Amount: event.Amount, Memo: event.Memo, Deadline: convertDeadline(event.Deadline),
@@ -199,7 +191,7 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 	case EventPayment:
 		claim, err := returns.ConfirmEntry(ctx, c.lookUpShared, c.config.Genesis.Decimals, event)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if claim.OriginalID != "" {
 			converted.Type, converted.ReasonCode, converted.Original = EventReturn, claim.Reason, &PaymentReference{c.member, claim.OriginalID}
 		}
@@ -207,7 +199,7 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 	reader := c.newDetailsReader()
 	decrypted, err := reader.ReadDetails(event)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	} else if reader.MissingKeyCount > 0 {
 		c.metrics.unreadableDetails.Inc()
 	}
@@ -217,28 +209,25 @@ func (c *eventConverter) convertEvent(ctx context.Context, event *client.Event) 
 	var original *types.Receipt
 	if converted.Original != nil {
 		if original, err = c.findOriginal(ctx, converted); original == nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if !c.writesISO {
-		return converted, nil
+		return converted, nil, nil
 	}
 	notice, err := c.buildNotice(ctx, converted, event, decrypted, original)
-	if err != nil {
-		return nil, err
-	}
-	if event != c.firstEvent && c.messageBytes.Load() >= maxPageMessageBytes {
-		return nil, errPageFull
-	}
+	return converted, notice, err
+}
+
+// setMessage sets e.Message or e.MessageError.
+func (e *InboxEvent) setMessage(event *client.Event, notice *iso20022.Notice) {
 	var message strings.Builder
 	// An amount can have more digits than the schemas allow. That must not block the later events.
-	if err := writeMessage(&message, converted, event, notice); err != nil {
-		converted.MessageError = err.Error()
+	if err := writeMessage(&message, e, event, notice); err != nil {
+		e.MessageError = err.Error()
 	} else {
-		converted.Message = message.String()
-		c.messageBytes.Add(int64(message.Len()))
+		e.Message = message.String()
 	}
-	return converted, nil
 }
 
 // findOriginal returns the receipt of the payment that event is about. The ledger does not check a message's subject,
