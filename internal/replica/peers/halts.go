@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (h *Halts) SetForkSuspected(isSuspected bool) {
 	if h.isSuspicionAnnounced = isSuspected; !isSuspected {
 		h.nextAnnouncementAt = h.ctx.Elapsed() + suspicionPause
 	}
-	for _, recipient := range h.table.connected {
+	for _, recipient := range slices.Concat(h.table.connected, h.table.suspended) {
 		h.sendSuspicion(recipient.Peer)
 	}
 }
@@ -72,7 +73,7 @@ func (h *Halts) sendSuspicion(peer wire.Peer) {
 }
 
 func (h *Halts) handleSuspicion(peer wire.Peer, notice *suspicionNotice) {
-	if sender := h.table.FindRecord(peer); sender != nil {
+	if sender := cmp.Or(h.table.FindRecord(peer), h.table.findSuspended(peer)); sender != nil {
 		sender.suspectsFork = bool(*notice)
 	}
 }

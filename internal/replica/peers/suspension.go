@@ -50,5 +50,6 @@ func (t *Table) handleSuspendedPresence(peer wire.Peer, message *Presence) *Reco
 	t.Add(peer)
 	resumed := t.FindRecord(peer)
 	resumed.minRoundTrip, resumed.ConfirmedAt, resumed.Role = suspended.minRoundTrip, suspended.ConfirmedAt, suspended.Role
+	resumed.suspectsFork = suspended.suspectsFork // The instance sees no new connection, so it does not repeat that.
 	return resumed
 }

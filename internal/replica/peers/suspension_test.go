@@ -58,6 +58,33 @@ func TestSuspendedInstanceIsDisconnectedUnlessItAnswers(t *testing.T) {
 	}
 }
 
+// The suspended instance sees no new connection, so it repeats no suspicion and forgets none.
+func TestSuspicionsOfAForkOutlastASuspension(t *testing.T) {
+	for _, isAnnouncedBefore := range []bool{true, false} {
+		network, validator, lower, higher := connectPair()
+		validator.Table.EnableIncarnations()
+		validator.Table.Halts.SetForkSuspected(true)
+		if network.RunFor(slot / 8); isAnnouncedBefore {
+			lower.Table.Halts.SetForkSuspected(true)
+			network.RunFor(slot / 8)
+		}
+		network.Filter = func(message *looptest.Message) bool {
+			if message.From == lower.Peer {
+				message.Delay = 2 * slot
+			}
+			return true
+		}
+		lower.Table.Halts.SetForkSuspected(true)
+		expectAdmission(t, network, validator, higher, "accepted")
+		validator.Table.Halts.SetForkSuspected(false)
+		network.RunFor(3 * slot)
+		if !validator.Table.Halts.HasSuspectingPeer() || lower.Table.Halts.HasSuspectingPeer() {
+			t.Errorf("isAnnouncedBefore is %t: HasSuspectingPeer is %t at the validator and %t at the instance, expected true and false",
+				isAnnouncedBefore, validator.Table.Halts.HasSuspectingPeer(), lower.Table.Halts.HasSuspectingPeer())
+		}
+	}
+}
+
 func TestOnlyLeadersProbeAPairForEachCheck(t *testing.T) {
 	const checkCount = 8
 	for isLeader, expectedCount := range map[bool]int{false: 2, true: checkCount} {
