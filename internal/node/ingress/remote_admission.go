@@ -31,31 +31,64 @@ type remoteAdmitter struct {
 
 // isolation lets one group of a member at a time ask the peers.
 type isolation struct {
-	permit  *limiter.Limiter
+	queue   *isolatedQueue
 	endTime time.Time
 }
 
-// admitGroup returns once it has finished each of submissions.
+// isolatedQueue has the groups of one member that wait for permit. The mutex of the remoteAdmitter guards waiting.
+type isolatedQueue struct {
+	permit  *limiter.Limiter
+	waiting []*group
+}
+
+// admitGroup finishes each of submissions, unless a concurrent call has taken it.
 func (a *remoteAdmitter) admitGroup(ctx context.Context, submissions group) {
 	var separate sync.WaitGroup
 	defer separate.Wait()
 	var shared []group
 	for _, own := range submissions.splitByMember() {
-		permit := a.findPermit(own[0].member)
-		if permit == nil {
+		if queue := a.findQueue(own[0].member); queue == nil {
 			shared = append(shared, own)
-			continue
+		} else {
+			separate.Go(func() { a.admitIsolated(ctx, queue, own) })
 		}
-		separate.Go(func() {
-			if err := permit.Acquire(ctx); err != nil {
-				a.finish(own, err)
-				return
-			}
-			defer permit.Release()
-			a.admitParts([]group{own}, 0)
-		})
 	}
 	a.admitParts(shared, maxSplitDepth)
+}
+
+// admitIsolated merges the groups that have waited during a lookup, because they can arrive faster than one per round trip.
+func (a *remoteAdmitter) admitIsolated(ctx context.Context, queue *isolatedQueue, own group) {
+	a.mutex.Lock()
+	queue.waiting = append(queue.waiting, &own)
+	a.mutex.Unlock()
+	if err := queue.permit.Acquire(ctx); err != nil {
+		if refused := a.takeGroups(queue, &own, 0); len(refused) > 0 {
+			a.finish(refused, err)
+		}
+		return
+	}
+	defer queue.permit.Release()
+	a.admitParts([]group{a.takeGroups(queue, &own, maxIDsPerPeerLookup)}, 0)
+}
+
+// takeGroups removes own from queue, and the groups behind it while the total weight is at most maxWeight.
+// It returns nil if an earlier call has taken own.
+func (a *remoteAdmitter) takeGroups(queue *isolatedQueue, own *group, maxWeight int) (taken group) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	start := slices.Index(queue.waiting, own)
+	if start < 0 {
+		return nil
+	}
+	end, weight := start, 0
+	for _, next := range queue.waiting[start:] {
+		if weight += next.sumWeights(); end > start && weight > maxWeight {
+			break
+		}
+		taken, end = append(taken, *next...), end+1
+	}
+	queue.waiting = slices.Delete(queue.waiting, start, end)
+	return taken
 }
 
 // maxSplitDepth bounds the lookups that a failed group causes. When the peers are unreachable, every part fails.
@@ -78,14 +111,14 @@ func (a *remoteAdmitter) admitParts(parts []group, depth int) {
 	firstHalf.Wait()
 }
 
-// findPermit returns nil unless member is isolated.
-func (a *remoteAdmitter) findPermit(member string) *limiter.Limiter {
+// findQueue returns nil unless member is isolated.
+func (a *remoteAdmitter) findQueue(member string) *isolatedQueue {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if time.Now().After(a.isolated[member].endTime) {
 		delete(a.isolated, member)
 	}
-	return a.isolated[member].permit
+	return a.isolated[member].queue
 }
 
 func (a *remoteAdmitter) isolateMembers(oldIDCounts map[string]int) {
@@ -95,11 +128,11 @@ func (a *remoteAdmitter) isolateMembers(oldIDCounts map[string]int) {
 		if count < minIsolatedOldIDs {
 			continue
 		}
-		permit := a.isolated[member].permit
-		if permit == nil {
-			permit = limiter.New("searches for a member's old IDs", 1, maxIsolatedGroups, maxIsolatedWait)
+		queue := a.isolated[member].queue
+		if queue == nil {
+			queue = &isolatedQueue{permit: limiter.New("searches for a member's old IDs", 1, maxIsolatedGroups, maxIsolatedWait)}
 		}
-		a.isolated[member] = isolation{permit, time.Now().Add(isolationDuration)}
+		a.isolated[member] = isolation{queue, time.Now().Add(isolationDuration)}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,5 +71,35 @@ func TestOldIDsOfOneMemberDelayAnotherByOneLookup(t *testing.T) {
 			time.Sleep(groupInterval)
 		}
 		groups.Wait()
+	})
+}
+
+func TestIsolatedMemberKeepsUpWithGroupsThatArriveFasterThanALookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lookupDuration, groupCount = 100 * time.Millisecond, 1000
+		var finishedCount atomic.Int64
+		admitter := remoteAdmitter{
+			isolated: map[string]isolation{},
+			admit: func(group) (map[string]int, error) {
+				time.Sleep(lookupDuration)
+				return nil, nil
+			},
+			finish: func(submissions group, err error) {
+				finishedCount.Add(int64(len(submissions)))
+				if delay := time.Since(submissions[0].queuedAt); !t.Failed() && (err != nil || delay > 2*lookupDuration) {
+					t.Errorf("a submission has waited for %v with the error %v, expected at most %v and none", delay, err, 2*lookupDuration)
+				}
+			},
+		}
+		admitter.isolateMembers(map[string]int{"repeater": minIsolatedOldIDs})
+		var groups sync.WaitGroup
+		for range groupCount {
+			submissions := group{{member: "repeater", queuedAt: time.Now()}}
+			groups.Go(func() { admitter.admitGroup(t.Context(), submissions) })
+			time.Sleep(busyGroupInterval)
+		}
+		if groups.Wait(); finishedCount.Load() != groupCount {
+			t.Errorf("%d submissions have finished, expected %d", finishedCount.Load(), groupCount)
+		}
 	})
 }

@@ -19,12 +19,16 @@ type groupMerger struct {
 	hasTimer  bool
 }
 
+func (g group) sumWeights() (weight int) {
+	for _, s := range g {
+		weight += s.getWeight()
+	}
+	return weight
+}
+
 // addGroup does not wait for the admission. Its caller must be one of m.workers.
 func (m *groupMerger) addGroup(submissions group) {
-	itemCount := 0
-	for _, s := range submissions {
-		itemCount += s.getWeight()
-	}
+	itemCount := submissions.sumWeights()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	// More IDs would need a second round trip.
