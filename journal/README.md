@@ -87,6 +87,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Crowded hosts](crowded-hosts.md)
 - [Networks that are short of CPU time](short-of-cpu-time.md)
 - [Failed dials and the checks of pairs prolonged an overload](failed-dials-and-pair-checks.md)
+- [The suspension of an instance lost its suspicion of a fork](suspension-lost-a-suspicion.md)
 - [The backlog beyond the budget kept the network slow](backlog-beyond-the-budget.md)
 - [Retries crowded out new payments among 640](retries-crowded-out-new-payments.md)
 - [An outage at the start of a peak stopped finality](outage-at-the-start-of-a-peak.md)
@@ -529,11 +530,13 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Connections without the token exhausted memory](http2-frame-buffers.md)
 - [A build with Go 1.27 dropped HTTP/2 requests](http2-hooks-in-go-1-27.md)
 - [An inbox page of 66 payments took 750 MB](inbox-page-memory.md)
+- [An inbox delivered one event per page](later-messages-filled-an-inbox-page.md)
 - [A keeper's hedge queued behind the job that it hedged](keeper-hedge-queued-behind-its-job.md)
 - [Retries of members without a keeper filled their node](keeperless-retries.md)
 - [A lookup of many old blocks never finished](lookup-of-many-old-blocks.md)
 - [Lookups of old IDs exhausted memory](lookups-retained-batches.md)
 - [Merged groups shared one member's errors and delays](merged-groups-shared-errors-and-delays.md)
+- [A member fell behind for a minute after it had repeated old IDs](isolated-member-fell-behind.md)
 - [Responses lacked `Retry-After` and `Marrow-Disputed`](missing-response-headers.md)
 - [Some requests of peers had no budget of CPU time](peer-request-budgets.md)
 - [Dropped transactions stayed pending after a snapshot sync](pending-after-a-snapshot-sync.md)
