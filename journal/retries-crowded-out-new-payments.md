@@ -51,6 +51,7 @@ The allowance is now released over three quarters of the slot. 17 of 18 seeds pa
 | Holding the size after one block of lag | While the slowest validator has a backlog it is busy, so the mean rate is its capacity either way. Only slow regrowth loses rate. |
 | Growth that accelerates with each block | By calculation, the lag reaches 2.7 slots in every cycle, against 1.7. |
 | Avoiding nodes that have recently refused, without a field in the answer | Other nodes admit a member as a small one, so much would still enter there. |
+| Retries in order of arrival within one `Pay` | Through minutes of overload, 49,152 of a file's 600,000 rows expired, and 93,184 with this. A client of 6412435f beside it had 10,240 and 2,048. One run each. |
 
 ## Tests
 
