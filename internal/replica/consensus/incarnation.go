@@ -214,6 +214,7 @@ func (i *incarnation) resolveSharedID() {
 // handleTip runs for each new tip. A registration changes which instance of its key is preferred.
 func (i *incarnation) handleTip() {
 	i.censusExpiresAt = 0
+	i.roster.ExpireNotices(i.getEntry)
 	for _, node := range i.Peers.Pairs.ListPairs() {
 		i.Peers.Pairs.SortInstances(node)
 	}

@@ -78,10 +78,15 @@ func (p Process) GetRank(entry types.IncarnationID) int {
 
 type receivedNotice struct {
 	sender wire.Peer
-	// notice is nil if only a pair notice has arrived.
+	// notice is nil if only a pair notice has arrived, or after ExpireNotices.
 	notice *Notice
 	pair   PairNotice
+	// unconfirmedTipCount counts the tips since notice has arrived or its sender was last connected.
+	unconfirmedTipCount int
 }
+
+// maxUnconfirmedTips exceeds the views for which a candidate relays its notice to a leader in advance.
+const maxUnconfirmedTips = 4
 
 // Roster has the notices of the other instances.
 type Roster struct {
@@ -96,30 +101,59 @@ func NewRoster(connections Connections) *Roster {
 
 // AddNotice also forgets the other instances of the sender's key that are neither connected nor suspended.
 func (r *Roster) AddNotice(sender wire.Peer, notice *Notice) {
-	r.replaceNotices(receivedNotice{sender, notice, r.Describe(peers.Instance{Peer: sender}).Pair})
+	r.replaceNotices(receivedNotice{sender: sender, notice: notice, pair: r.findNotices(sender).pair})
 }
 
 // AddPairNotice is like AddNotice.
 func (r *Roster) AddPairNotice(sender wire.Peer, pair PairNotice) {
-	r.replaceNotices(receivedNotice{sender, r.Describe(peers.Instance{Peer: sender}).Notice, pair})
+	received := r.findNotices(sender)
+	received.pair = pair
+	r.replaceNotices(received)
+}
+
+// ExpireNotices must run for each new tip. It forgets the old notices that describe an unconnected instance as
+// unregistered. Such an instance relays its notice only while it requests a registration, so no later one would correct them.
+func (r *Roster) ExpireNotices(getEntry func(types.NodeID) types.IncarnationID) {
+	for node, notices := range r.notices {
+		for index := range notices {
+			switch received := &notices[index]; {
+			case received.notice == nil || received.notice.IsRegistered(getEntry(node)) || r.hasConnection(received.sender):
+				received.unconfirmedTipCount = 0
+			case received.unconfirmedTipCount < maxUnconfirmedTips:
+				received.unconfirmedTipCount++
+			default:
+				received.notice = nil
+			}
+		}
+	}
+}
+
+// hasConnection also counts a suspended connection.
+func (r *Roster) hasConnection(peer wire.Peer) bool {
+	return r.connections.IsConnected(peer) || r.connections.IsSuspended(peer)
 }
 
 func (r *Roster) replaceNotices(received receivedNotice) {
 	node := received.sender.Node
 	kept := slices.DeleteFunc(r.notices[node], func(other receivedNotice) bool {
-		return other.sender == received.sender || (!r.connections.IsConnected(other.sender) && !r.connections.IsSuspended(other.sender))
+		return other.sender == received.sender || !r.hasConnection(other.sender)
 	})
 	r.notices[node] = append(kept, received)
 }
 
 // Describe adds the notices of instance.
 func (r *Roster) Describe(instance peers.Instance) Process {
-	for _, received := range r.notices[instance.Peer.Node] {
-		if received.sender == instance.Peer {
-			return Process{instance, received.notice, received.pair}
+	received := r.findNotices(instance.Peer)
+	return Process{instance, received.notice, received.pair}
+}
+
+func (r *Roster) findNotices(sender wire.Peer) receivedNotice {
+	for _, received := range r.notices[sender.Node] {
+		if received.sender == sender {
+			return received
 		}
 	}
-	return Process{Instance: instance}
+	return receivedNotice{sender: sender}
 }
 
 // findProcess returns the process that signs for node, as far as self knows.
