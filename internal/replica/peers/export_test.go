@@ -5,7 +5,6 @@ import "time"
 const (
 	DutyCount      = dutyCount
 	MinSteadyCount = minSteadyCount
-	SuspicionPause = suspicionPause
 )
 
 func (m *Timing) RecordRoundTrip(sender *Record, roundTrip time.Duration, remoteClock time.Time) {

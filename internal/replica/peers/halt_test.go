@@ -5,7 +5,6 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/peers/peerstest"
-	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 func TestHaltedPeersAreNoPartOfAVotingQuorum(t *testing.T) {
@@ -50,33 +49,12 @@ func TestClaimedHaltReachesThePeersOfAPeer(t *testing.T) {
 	}
 }
 
-func TestRefutedSuspicionPausesTheNextAnnouncement(t *testing.T) {
+func TestSuspicionIsPassedOnRightAfterARefutedOne(t *testing.T) {
 	network, nodes := peerstest.ConnectNodes(0, 1)
-	requireAnnouncement := func(step string, isSuspected, expected bool) {
-		t.Helper()
+	for step, isSuspected := range []bool{false, true, false, true, false} {
 		nodes[1].Table.Halts.SetForkSuspected(isSuspected)
-		if network.RunFor(slot / 8); nodes[0].Table.Halts.HasSuspectingPeer() != expected {
-			t.Fatalf("%s: HasSuspectingPeer is %v, expected %v", step, !expected, expected)
+		if network.RunFor(slot / 8); nodes[0].Table.Halts.HasSuspectingPeer() != isSuspected {
+			t.Errorf("step %d: HasSuspectingPeer is %v on node 0, expected %v", step, !isSuspected, isSuspected)
 		}
 	}
-	requireAnnouncement("before a claim", false, false)
-	requireAnnouncement("first claim", true, true)
-	requireAnnouncement("refutation", false, false)
-	network.RunFor(peers.SuspicionPause - slot)
-	requireAnnouncement("claim during the pause", true, false)
-	network.RunFor(slot)
-	requireAnnouncement("claim after the pause", true, true)
-}
-
-func TestSuspicionIsPassedOnRightAfterARefutedOne(t *testing.T) {
-	knownissue.ExpectFailure(t, "A node that reaches no halted peer can learn of a fork late.", "HasSuspectingPeer is false", func(t *testing.T) {
-		network, nodes := peerstest.ConnectNodes(0, 1)
-		for _, isSuspected := range []bool{true, false, true} {
-			nodes[1].Table.Halts.SetForkSuspected(isSuspected)
-			network.RunFor(slot)
-		}
-		if !nodes[0].Table.Halts.HasSuspectingPeer() {
-			t.Error("HasSuspectingPeer is false on node 0")
-		}
-	})
 }

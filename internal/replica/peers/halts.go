@@ -3,16 +3,11 @@ package peers
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/wire"
 	"marlowe.example/marrow/types"
 )
-
-// suspicionPause follows a refuted suspicion. A peer that repeats a false claim of a halt
-// then reaches the peers of this node, and causes its messages, only once in that time.
-const suspicionPause = 5 * time.Minute
 
 // suspicionNotice says whether the sender knows of a claim of a halt that it has not refuted.
 type suspicionNotice bool
@@ -23,7 +18,6 @@ func (n *suspicionNotice) Code(c *codec.Coder) { c.Bool((*bool)(n)) }
 type Halts struct {
 	component
 	isSuspicionAnnounced bool
-	nextAnnouncementAt   time.Duration
 }
 
 // HasHaltedPeer reports whether a connected instance claims that a fork has halted it.
@@ -50,14 +44,12 @@ func (h *Halts) GetHaltedHeight() (height uint64) {
 }
 
 // SetForkSuspected tells all peers whether the process suspects a fork, so that those which sync from
-// it suspect one too. The caller must repeat it, since a suspicion is not announced during suspicionPause.
+// it suspect one too.
 func (h *Halts) SetForkSuspected(isSuspected bool) {
-	if isSuspected == h.isSuspicionAnnounced || h.ctx.Elapsed() < h.nextAnnouncementAt {
+	if isSuspected == h.isSuspicionAnnounced {
 		return
 	}
-	if h.isSuspicionAnnounced = isSuspected; !isSuspected {
-		h.nextAnnouncementAt = h.ctx.Elapsed() + suspicionPause
-	}
+	h.isSuspicionAnnounced = isSuspected
 	for _, recipient := range slices.Concat(h.table.connected, h.table.suspended) {
 		h.sendSuspicion(recipient.Peer)
 	}
