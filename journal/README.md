@@ -321,6 +321,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [The fifth restart in one stall could not use a relay](fifth-restart-through-a-relay.md)
 - [Small validators dialed the full mesh while the hubs recovered](full-mesh-during-slow-recovery.md)
 - [A late relayed notice hid a confirmation](late-relayed-notice.md)
+- [A status said "no permit is possible" while blocks were finalized](stale-relayed-notice.md)
 - [A pruning validator refused payments in a non-transitive partition](lookups-through-relays.md)
 - [A node that missed a new transport key stayed out](missed-transport-key.md)
 - [A restored validator whose peers are all new stays out](node-without-a-known-peer.md)
@@ -363,6 +364,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [A checkpoint of another branch stopped the node](checkpoint-of-another-branch-stops-the-node.md)
 - [A node ignored a checkpoint of another chain](checkpoint-of-another-chain.md)
 - [Two partitioned validators refuted a halt for each other](cut-off-validators-refuted-a-halt.md)
+- [A refuted claim of a halt hid the next one for 5 minutes](suspicion-pause.md)
 - [A fork went unnoticed after a transport key was replaced](fork-between-unlisted-nodes.md)
 - [A backup with an earlier transport key lost the halt](halt-marker-names.md)
 - [A node that halted at a snapshot's height served no statement after a restart](halted-node-at-a-snapshot-served-no-statement.md)
@@ -541,6 +543,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Some requests of peers had no budget of CPU time](peer-request-budgets.md)
 - [Dropped transactions stayed pending after a snapshot sync](pending-after-a-snapshot-sync.md)
 - [Readers of one route delayed everyone](route-budgets.md)
+- [Two limits of reads stay open](read-limits-that-remain.md)
 - [Scheduled reads held back receipts](scheduled-reads-held-back-receipts.md)
 - [A small member waited for a turn of each busy one](small-member-waited-for-each-busy-one.md)
 - [Stalled uploads shut out other members](stalled-uploads.md)

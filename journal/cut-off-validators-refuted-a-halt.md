@@ -18,7 +18,6 @@ The power of a false claim is bounded in three ways:
 
 - A node that reaches a voting quorum neither accepts a suspicion nor passes it on.
 - A new block ends a passed-on suspicion at most 30 s after the first one, also on a node that reaches no validator, and in a cycle of nodes that suspect each other.
-- A node whose suspicion was refuted announces none for 5 minutes. In that time, and behind a peer of an earlier release, the second validator learns of a fork as late as before.
+- A node whose suspicion was refuted announces none for 5 minutes. In that time, and behind a peer of an earlier release, the second validator learns of a fork as late as before. The pause was [removed later](suspicion-pause.md).
 
-**Tests.** `TestOnlyABlockAboveTheHaltedPeersRefutesTheirHalt`, `TestClaimedHaltReachesThePeersOfAPeer`, `TestNodeWithholdsTheBlocksOfASuspectingPeer`, `TestSuspicionOfAPeerIsBounded`,
-`TestRefutedSuspicionPausesTheNextAnnouncement`.
+**Tests.** `TestOnlyABlockAboveTheHaltedPeersRefutesTheirHalt`, `TestClaimedHaltReachesThePeersOfAPeer`, `TestNodeWithholdsTheBlocksOfASuspectingPeer`, `TestSuspicionOfAPeerIsBounded`.
