@@ -8,12 +8,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"marlowe.example/marrow/internal/node/home"
+	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/storage/recordlog"
 )
 
@@ -129,7 +132,25 @@ func (c *creation) writeBackup(ctx context.Context) (*Manifest, error) {
 	if err := manifest.inspectCopy(ctx, &home.Home{Directory: c.OutputDirectory, Genesis: c.home.Genesis}); err != nil {
 		return nil, err
 	}
+	if err := c.writeBackupHeight(ctx, manifest); err != nil {
+		return nil, err
+	}
 	return manifest, c.commitManifest(manifest)
+}
+
+// writeBackupHeight replaces the file that the home has if it was itself copied from a backup.
+func (c *creation) writeBackupHeight(ctx context.Context, manifest *Manifest) error {
+	if !manifest.HasData {
+		return nil
+	}
+	path := c.locateOutput(rollback.BackupHeightPath)
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	written, err := writeFile(ctx, path, strings.NewReader(fmt.Sprint(manifest.Height)), new(progress))
+	written.Path = rollback.BackupHeightPath
+	manifest.Files = append(slices.DeleteFunc(manifest.Files, func(file File) bool { return file.Path == written.Path }), written)
+	return err
 }
 
 // copyIdleFiles copies most of a large home, so that the capture keeps few files open.

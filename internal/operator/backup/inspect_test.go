@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"marlowe.example/marrow/internal/base/crypto/bls"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/rollback"
 	"marlowe.example/marrow/internal/storage/blockstore"
@@ -53,6 +54,21 @@ func TestBackupNamesDamagedKeysAndGenesisFiles(t *testing.T) {
 	if len(manifest.Damage) != 1 || !strings.Contains(manifest.Damage[0], types.GenesisIDsFile) {
 		t.Errorf("the damage is %q, expected only %s", manifest.Damage, types.GenesisIDsFile)
 	}
+}
+
+func TestDataOfABackupIsMarkedWithoutItsManifest(t *testing.T) {
+	f := newFixture(t)
+	store := testnet.Must(blockstore.Open(vfs.Default, filepath.Join(f.home.Directory, blocksDirectory), f.home.Genesis))
+	f.requireNoError(store.Close())
+	f.writeFile(rollback.BackupHeightPath, "99")
+	f.createBackup()
+	testnet.Must(Verify(t.Context(), f.backupDirectory, nil, nil))
+	copied, scheme := &home.Home{Directory: t.TempDir(), Genesis: f.home.Genesis}, bls.NewScheme()
+	f.requireNoError(os.CopyFS(copied.DataDirectory(), os.DirFS(filepath.Join(f.backupDirectory, home.DataSubdirectory))))
+	f.requireError(rollback.CheckBackup(copied, scheme, 0), rollback.BackupHeightPath)
+	f.requireNoError(rollback.CheckBackup(copied, scheme, 1))
+	f.restoreBackup()
+	f.requireNoError(rollback.CheckBackup(f.home, scheme, 0))
 }
 
 func TestObserverWithAnEncryptedKeyIsIntactAndItsRestoreIsRecorded(t *testing.T) {

@@ -135,7 +135,8 @@ func (r *restoration) planSwap() error {
 		r.swap.keptPaths = append(r.swap.keptPaths, trustDirectory)
 	}
 	r.files = slices.DeleteFunc(slices.Clone(r.files), func(file File) bool {
-		return r.swap.isKept(file.Path) || (r.checkpoint != nil && file.Path == filepath.FromSlash(home.CheckpointFile))
+		return r.swap.isKept(file.Path) || file.Path == rollback.BackupHeightPath ||
+			(r.checkpoint != nil && file.Path == filepath.FromSlash(home.CheckpointFile))
 	})
 	return nil
 }

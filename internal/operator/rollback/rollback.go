@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ var (
 	MarkerPath = filepath.Join(home.DataSubdirectory, replica.WatermarksFile+signer.RollbackMarkerSuffix)
 	// RestoredHeightPath has the decimal height of the backup that was last restored, also on an observer.
 	RestoredHeightPath = filepath.Join(home.DataSubdirectory, "restored-height")
+	// BackupHeightPath has the decimal height of a backup, and marks a copy of only its data. A restore does not copy it.
+	BackupHeightPath = filepath.Join(home.DataSubdirectory, "backup-height")
 )
 
 // CheckRestore fails if h, whose tip has tipHeight, was rolled back and has not recovered since.
@@ -39,16 +42,23 @@ func CheckRestore(h *home.Home, tipHeight uint64) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	text, err := os.ReadFile(h.ResolvePath(RestoredHeightPath))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	if isCovered, err := coversHeight(h.ResolvePath(RestoredHeightPath), tipHeight); !isCovered {
 		return err
 	}
-	if height, err := strconv.ParseUint(string(text), 10, 64); err != nil || tipHeight <= height {
-		return describeRollback(RestoredHeightPath)
+	return describeRollback(RestoredHeightPath)
+}
+
+// coversHeight reports whether the file at path exists, and has no decimal height below tipHeight.
+func coversHeight(path string, tipHeight uint64) (bool, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
-	return nil
+	height, err := strconv.ParseUint(string(text), 10, 64)
+	isBelow := err == nil && height < tipHeight
+	return !isBelow, nil
 }
 
 // CheckTrustedHeight fails if the trusted checkpoint of h is above tipHeight, unless a fork has halted the node:
@@ -67,15 +77,21 @@ func CheckTrustedHeight(h *home.Home, scheme bls.Scheme, tipHeight uint64) error
 
 // CheckBackup fails if h, whose tip has tipHeight, is a backup of a node that could finalize later blocks.
 func CheckBackup(h *home.Home, scheme bls.Scheme, tipHeight uint64) error {
-	if _, err := os.Lstat(h.ResolvePath(BackupManifestFile)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	var paths []string
+	if _, err := os.Lstat(h.ResolvePath(BackupManifestFile)); err == nil {
+		paths = append(paths, BackupManifestFile)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if isCovered, err := coversHeight(h.ResolvePath(BackupHeightPath), tipHeight); isCovered {
+		paths = append(paths, BackupHeightPath)
+	} else if err != nil || len(paths) == 0 {
 		return err
 	}
 	if halt, err := ReadHalt(h, scheme); halt != nil || err != nil {
 		return err
 	}
-	return fmt.Errorf("%s shows a backup, so its node may have finalized blocks after height %d", BackupManifestFile, tipHeight)
+	return fmt.Errorf("it is a backup, marked by %s, so its node may have finalized blocks after height %d", strings.Join(paths, " and "), tipHeight)
 }
 
 // ReadHalt returns nil unless a fork has halted the node of h.
