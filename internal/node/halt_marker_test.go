@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"slices"
 	"testing"
 
@@ -31,6 +32,20 @@ func TestRestoredHomeSharesAHaltMarker(t *testing.T) {
 		isHalted := slices.ContainsFunc(listHaltMarkerPaths(test.restored), func(path string) bool { return slices.Contains(haltedPaths, path) })
 		if isHalted != test.isHalted {
 			t.Errorf("%s: halted is %v, expected %v", name, isHalted, test.isHalted)
+		}
+	}
+}
+
+func TestHaltMarkerIsReadUnlessOthersCanWriteItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	prefixes := []string{directory + "/home"}
+	for mode, expected := range map[os.FileMode]bool{0o755: true, 0o750: true, 0o775: false, 0o707: false} {
+		testnet.Must(0, os.Chmod(directory, mode))
+		if isRead := isOwnHaltMarker(prefixes[0]+"-fork.halted", prefixes); isRead != expected {
+			t.Errorf("mode %o: isOwnHaltMarker is %t for a marker, expected %t", mode, isRead, expected)
+		}
+		if isOwnHaltMarker(directory+"/digest", prefixes) {
+			t.Errorf("mode %o: isOwnHaltMarker is true for the digest, expected false", mode)
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -102,17 +104,27 @@ func checkPrivateTmpfs(directory string) error {
 func (n *node) getTmpfsError() error { return *n.tmpfsErr.Load() }
 
 // openDigest returns the digest on a file system that has no files, and takes none, while getTmpfsError fails.
+// It still shows the markers of a halt that only this user can have written.
 func (n *node) openDigest() signer.Digest {
 	if n.tmpfsErr.Store(new(prepareTmpfs(n.home))); n.getTmpfsError() == nil {
 		return signer.Digest{FS: vfs.Default, Path: DigestPath(n.home)}
 	}
 	n.options.Logger.Warn("the node cannot keep its digest on tmpfs", "error", n.getTmpfsError())
-	return signer.Digest{Path: DigestPath(n.home), FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if err := n.getTmpfsError(); err != nil {
+	return signer.Digest{Path: DigestPath(n.home), FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if err := n.getTmpfsError(); err != nil && !isOwnHaltMarker(op.Path, listHaltMarkerPaths(n.home)) {
 			return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
 		}
 		return nil
 	}))}
+}
+
+// isOwnHaltMarker reports whether path starts with one of prefixes, whose directory only this user can write.
+func isOwnHaltMarker(path string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool {
+		var info unix.Stat_t
+		return strings.HasPrefix(path, prefix) && unix.Lstat(filepath.Dir(prefix), &info) == nil &&
+			int(info.Uid) == os.Getuid() && info.Mode&(unix.S_IFMT|0o122) == unix.S_IFDIR|0o100
+	})
 }
 
 // waitForTmpfs tries once per slot to end the error of getTmpfsError.

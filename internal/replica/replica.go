@@ -241,6 +241,7 @@ func (r *Replica) openSlashing() (err error) {
 		Chain: r.Chain, Peers: r.Peers, Resolver: r.Resolver, Store: r.Prover, OnHalt: r.halt,
 		HaltStore: r.config.DigestStores.Persistent, FetchingStore: r.Prover.WithBlocks(r.Headers.GetNonBlockingView()),
 		Checkpoint: r.config.Checkpoint, TmpFS: r.config.Digest.FS, TmpPaths: r.config.HaltMarkerPaths, OnEvidence: r.Enforcer.ObserveEvidence,
+		IsTmpFSMissing: r.config.DigestStores.IsVolatileMissing,
 	})
 	return err
 }

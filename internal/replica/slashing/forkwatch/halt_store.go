@@ -3,6 +3,7 @@ package forkwatch
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 
 	"marlowe.example/marrow/internal/base/codec"
 	"marlowe.example/marrow/internal/replica/loop"
@@ -72,7 +73,7 @@ func (w *Watcher) mergeStoredHalt(local *recordedFork) *recordedFork {
 	stored, err := w.loadStoredHalt()
 	if err != nil {
 		w.ctx.Logger.Warn("cannot read whether the digest store records a halt; the node retries", "error", err)
-		w.retryHaltLoad()
+		w.retryHaltLoad(w.loadStoredHalt)
 	}
 	if stored == nil || (local.isHalted && stored.report == nil) {
 		return local
@@ -80,19 +81,29 @@ func (w *Watcher) mergeStoredHalt(local *recordedFork) *recordedFork {
 	return stored
 }
 
-// retryHaltLoad uses a lane that no signature waits for.
-func (w *Watcher) retryHaltLoad() {
+// retryTmpFSLoad reads the markers on tmpfs once isMissing returns false.
+func (w *Watcher) retryTmpFSLoad(isMissing func() bool) {
+	w.retryHaltLoad(func() (*recordedFork, error) {
+		if isMissing() {
+			return nil, errors.New("tmpfs is unusable")
+		}
+		return readLocations(w.locations, w.ctx.Genesis, w.ctx.Scheme)
+	})
+}
+
+// retryHaltLoad calls loadHalt until it succeeds, on a lane that no signature waits for.
+func (w *Watcher) retryHaltLoad(loadHalt func() (*recordedFork, error)) {
 	w.ctx.After(haltStoreRetrySlots*w.ctx.Slot, func() {
 		var stored *recordedFork
 		w.ctx.RunChecked(loop.LaneArchive, func() (err error) {
-			stored, err = w.loadStoredHalt()
+			stored, err = loadHalt()
 			return err
 		}, func(err error) {
 			switch {
 			case w.isHalted:
 			case err != nil:
-				w.retryHaltLoad()
-			case stored != nil:
+				w.retryHaltLoad(loadHalt)
+			case stored != nil && stored.isHalted:
 				w.ctx.Logger.Error("the digest store records a halt on a fork")
 				w.adoptRecordedFork(stored)
 				w.onHalt()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marlowe.example/marrow/internal/testing/knownissue"
+	"marlowe.example/marrow/internal/testing/testnet"
 )
 
 type memoryHaltStore struct {
@@ -71,6 +72,18 @@ func TestHaltSurvivesARestoreOfASnapshotWhileTheStoreIsDown(t *testing.T) {
 	})
 }
 
+func TestHaltSurvivesARestoreWhileTmpfsIsUnusable(t *testing.T) {
+	const title = "A restored machine without a persistent digest store forgets a fork"
+	knownissue.ExpectFailure(t, title, "the node runs", func(t *testing.T) {
+		c := newForkedPair()
+		c.haltFirstNode()
+		testnet.Must(0, c.nodes[0].fs.Rename("/shm", "/hidden"))
+		if c.isTmpFSMissing = true; !c.restoreHome(false).IsHalted() {
+			t.Error("the node runs")
+		}
+	})
+}
+
 func TestHaltStoreThatIsDownIsRetried(t *testing.T) {
 	c, store := newPairWithHaltStore()
 	errDown := errors.New("the store is down")
@@ -86,6 +99,26 @@ func TestHaltStoreThatIsDownIsRetried(t *testing.T) {
 	c.runForSlots(haltStoreRetrySlots + 1)
 	if c.requireHaltWithReport(t, node); node.haltCount != 1 {
 		t.Errorf("haltCount is %d, expected 1", node.haltCount)
+	}
+}
+
+func TestHaltOnATmpfsThatWasUnusableAtTheStartIsRead(t *testing.T) {
+	for _, expectsHalt := range []bool{true, false} {
+		c := newForkedPair()
+		if expectsHalt {
+			c.haltFirstNode()
+		}
+		c.nodes[1].process.Stop()
+		fs := c.nodes[0].fs
+		testnet.Must(0, errors.Join(fs.MkdirAll("/shm", 0o700), fs.Rename("/shm", "/hidden")))
+		c.isTmpFSMissing = true
+		node := c.restoreHome(false)
+		c.runForSlots(2 * haltStoreRetrySlots)
+		testnet.Must(0, fs.Rename("/hidden", "/shm"))
+		c.isTmpFSMissing = false
+		if c.runForSlots(haltStoreRetrySlots + 1); node.IsHalted() != expectsHalt || (node.haltCount == 1) != expectsHalt {
+			t.Errorf("halted is %t and haltCount %d, expected a halt: %t", node.IsHalted(), node.haltCount, expectsHalt)
+		}
 	}
 }
 

@@ -58,6 +58,8 @@ type Dependencies struct {
 	// They survive a restore of the whole home.
 	TmpFS    vfs.FS
 	TmpPaths []string
+	// IsTmpFSMissing, unless nil, reports that TmpFS does not show its files yet. Any goroutine may call it.
+	IsTmpFSMissing func() bool
 	// HaltStore, unless nil, gets a copy that also survives a reboot.
 	HaltStore HaltStore
 	// OnEvidence gets the verified evidence of a fork that does not halt the node.
@@ -108,6 +110,9 @@ func Open(ctx *loop.Context, fs vfs.FS, directory string, d Dependencies) (*Watc
 		for index, path := range d.TmpPaths {
 			w.locations = append(w.locations, files{fs: d.TmpFS, directory: path + "-fork", isVolatile: true, holdsOnlyMarker: index > 0})
 		}
+	}
+	if d.IsTmpFSMissing != nil && d.IsTmpFSMissing() {
+		w.retryTmpFSLoad(d.IsTmpFSMissing)
 	}
 	recorded, err := readLocations(w.locations, ctx.Genesis, ctx.Scheme)
 	if err != nil {

@@ -53,7 +53,8 @@ type cluster struct {
 	// nodes with an even index are on the first side.
 	nodes []*testNode
 	// haltStore, unless nil, is that of the first node from its next start on.
-	haltStore HaltStore
+	haltStore      HaltStore
+	isTmpFSMissing bool
 }
 
 func newCluster(config testnet.Config, scenario forktest.Scenario, nodeCount int) *cluster {
@@ -70,8 +71,8 @@ func (c *cluster) startNode(id types.NodeID, fs *vfs.MemFS) *testNode {
 	n.process.Context.Scheme = n
 	fetcher, _ := resolvertest.New(n.process)
 	n.Watcher = testnet.Must(Open(n.process.Context, fs, "/fork", Dependencies{
-		HaltStore: c.haltStore,
-		Chain:     n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
+		HaltStore: c.haltStore, IsTmpFSMissing: func() bool { return c.isTmpFSMissing },
+		Chain: n, Peers: n.process, Resolver: fetcher, Store: n.side.Prover, OnHalt: func() { n.haltCount++ },
 		TmpFS: fs, TmpPaths: []string{"/shm/home", "/shm/key"}, Checkpoint: locateCheckpoint(fs), OnEvidence: func(records []types.Evidence) { n.evidence = append(n.evidence, records...) },
 	}))
 	n.ctx.RunEvery(n.ctx.Slot, n.ContinueHalt)
