@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -35,5 +36,24 @@ func TestCheckpointIsSavedSoonAfterItsDirectoryIsRepaired(t *testing.T) {
 	nodetest.WaitUntil(t, checkWarning)
 	if checkpoint, err := file.Read(network.Genesis); checkpoint == nil {
 		t.Errorf("the checkpoint is missing after the repair: %v", err)
+	}
+}
+
+func TestDeletedCheckpointIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	network := nodetest.CreateNetwork(t, "1")
+	file := network.Homes[0].LocateCheckpoint(vfs.Default)
+	network.StartNode(t.Context(), t, 0, node.Options{Checkpoint: file})
+	checkFile := func(context.Context) error {
+		_, err := os.Stat(file.Path)
+		return err
+	}
+	nodetest.WaitUntil(t, checkFile)
+	// The first deletion can precede the end of the first write.
+	for range 2 {
+		if err := os.Remove(file.Path); err != nil {
+			t.Fatal(err)
+		}
+		nodetest.WaitUntil(t, checkFile)
 	}
 }

@@ -234,6 +234,7 @@ func (n *node) serve(index *history.Index) error {
 		n.updateSuspicion(r.Chain.Finality().Header.Height + 1)
 		n.publishReport()
 	})
+	r.Context.RunEvery(r.Context.Slot, r.Trust.CheckFile)
 	var services sync.WaitGroup
 	services.Go(n.monitorDiskUsage)
 	services.Go(n.monitorLink)

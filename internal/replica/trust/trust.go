@@ -3,7 +3,9 @@
 package trust
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"marlowe.example/marrow/internal/ledger"
@@ -57,6 +59,8 @@ type CheckpointStore struct {
 	// checkedRevision is the registry revision that stored is known to describe, or nil.
 	checkedRevision *uint64
 	isWriting       bool
+	isChecking      bool
+	isFileMissing   bool
 	writeErr        error
 
 	nextWriteHeight, nextWarningHeight uint64
@@ -177,7 +181,7 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 	}
 	next := &Checkpoint{Header: header, Set: types.TrustedSet{ValidatorSet: registry.Set, Turnover: registry.Turnover}, nodes: registry.Nodes()}
 	// A checkpoint that was given, or written by an earlier release, is replaced once the chain has confirmed it.
-	if s.checkedRevision = new(registry.Revision); s.stored != nil && (s.isOwn || s.isUnconfirmed) && s.stored.isEquivalent(next) {
+	if s.checkedRevision = new(registry.Revision); s.stored != nil && !s.isFileMissing && (s.isOwn || s.isUnconfirmed) && s.stored.isEquivalent(next) {
 		s.writeErr = nil
 		return
 	}
@@ -189,13 +193,31 @@ func (s *CheckpointStore) handleFinalized(finalized *ledger.Finalized) {
 		return s.writeOwnBlock(&header)
 	}, func(err error) {
 		if s.isWriting, s.writeErr = false, err; err == nil {
-			s.stored, s.isOwn = next, true
+			s.stored, s.isOwn, s.isFileMissing = next, true, false
 			return
 		}
 		s.checkedRevision, s.nextWriteHeight = nil, header.Height+writeRetryBlocks
 		if header.Height >= s.nextWarningHeight {
 			s.nextWarningHeight = header.Height + writeWarningBlocks
 			s.ctx.Logger.Warn("cannot update the trusted checkpoint; after a restore, start the node with a recent --checkpoint", "error", err.Error())
+		}
+	})
+}
+
+// CheckFile makes the next suitable block write the file again if it was deleted. Until then GetWriteError fails.
+func (s *CheckpointStore) CheckFile() {
+	checked := s.stored
+	if checked == nil || s.isChecking || s.isFileMissing {
+		return
+	}
+	s.isChecking = true
+	s.ctx.RunChecked(loop.LaneSync, func() error {
+		_, err := s.file.FS.Stat(s.file.Path)
+		return err
+	}, func(err error) {
+		if s.isChecking = false; errors.Is(err, fs.ErrNotExist) && s.stored == checked && !s.isWriting {
+			s.isFileMissing, s.checkedRevision, s.writeErr = true, nil, err
+			s.ctx.Logger.Warn("the trusted checkpoint is missing, so the node writes it again", "file", s.file.Path)
 		}
 	})
 }
