@@ -147,7 +147,7 @@ func (a *Archive) Probe(ctx context.Context) error {
 }
 
 // ProbeWrite returns nil if the store has taken a small object of the node with nodeKey, in this call or an earlier one with
-// the same period. Each object has a new name, because a store with a retention policy can refuse to replace one.
-func (a *Archive) ProbeWrite(ctx context.Context, nodeKey types.PublicKey, period uint64) error {
-	return a.storeObject(ctx, fmt.Sprintf("probes/%x/%d", nodeKey[:8], period), []byte(probeContent))
+// the same height. Each object has a new name, because a store with a retention policy can refuse to replace one.
+func (a *Archive) ProbeWrite(ctx context.Context, nodeKey types.PublicKey, height uint64) error {
+	return a.storeObject(ctx, fmt.Sprintf("probes/%x/%d", nodeKey[:8], height), []byte(probeContent))
 }

@@ -128,6 +128,23 @@ func TestStatusNamesAnArchiveThatRefusesOnlyWrites(t *testing.T) {
 	n.requireStatus(true, 0, "<nil>")
 }
 
+func TestRestartProbesTheArchiveWithANewWrite(t *testing.T) {
+	t.Parallel()
+	bucket := newBucket()
+	n := newPrunedNode(t, bucket)
+	n.advanceTo(1)
+	n.advanceTo(2)
+	bucket.fault = func(isPut bool, data []byte) ([]byte, error) {
+		if isPut {
+			return nil, errors.New("read-only file system")
+		}
+		return data, nil
+	}
+	n.reopenIndex()
+	n.advanceTo(3)
+	n.requireStatus(true, 0, "read-only file system")
+}
+
 func TestLostBlocksAtBothEndsOfAGapHideNoOtherBlock(t *testing.T) {
 	t.Parallel()
 	n := newPrunedNode(t, newBucket())

@@ -136,9 +136,9 @@ func (s *scrubber) checkIndexPart(segments []*run) error {
 func (x *Index) newWriteProbeStep() func() (bool, error) {
 	var nextPeriod uint64
 	return func() (hasProgress bool, err error) {
-		if period := x.PeekCoverage().Height / writeProbeBlocks; period >= nextPeriod {
-			if err = x.options.Archive.ProbeWrite(x.lifetime, x.options.NodeKey, period); err == nil {
-				nextPeriod = period + 1
+		if height := x.PeekCoverage().Height; height/writeProbeBlocks >= nextPeriod {
+			if err = x.options.Archive.ProbeWrite(x.lifetime, x.options.NodeKey, height); err == nil {
+				nextPeriod = height/writeProbeBlocks + 1
 			}
 		}
 		return false, err
