@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -32,7 +33,7 @@ func parseArchiveCredentials(data []byte) (parsed archiveCredentials, _ error) {
 func (c *Config) hasArchiveURL() bool { return strings.Contains(c.Archive, "://") }
 
 // OpenArchive returns the configured archive, or nil. It makes no request, so a node
-// starts while its archive is unreachable.
+// starts while its archive is unreachable, or the file of its credentials is missing.
 func (h *Home) OpenArchive(fs vfs.FS) (*archive.Archive, error) {
 	if h.Config.Archive == "" {
 		return nil, nil
@@ -56,6 +57,9 @@ func (h *Home) openBucket(fs vfs.FS) (archive.Bucket, error) {
 		URL: h.Config.Archive, Region: h.Config.ArchiveRegion, ReadCredentials: h.readS3Credentials,
 	}
 	_, err := h.readS3Credentials()
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil // Each request reads the file again, and reports this error.
+	}
 	if err == nil && h.Config.ArchiveCAFile != "" {
 		config.RootCAs, err = ReadAuthorities(h.ResolvePath(h.Config.ArchiveCAFile))
 	}

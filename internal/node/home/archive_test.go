@@ -59,15 +59,17 @@ func TestS3ArchiveUsesAPrivateCAAndTheCurrentSessionToken(t *testing.T) {
 	}
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	testnet.Must(0, os.WriteFile(h.ResolvePath("ca.crt"), certificate, 0o600))
-	writeToken("expired")
 	h.Config = Config{Archive: server.URL + "/ledger", ArchiveCredentialsFile: "archive.toml"}
-	untrustedErr := testnet.Must(h.OpenArchive(vfs.Default)).Probe(t.Context())
+	untrusted := testnet.Must(h.OpenArchive(vfs.Default))
 	h.Config.ArchiveCAFile = "ca.crt"
 	remote := testnet.Must(h.OpenArchive(vfs.Default))
+	missingErr := remote.Probe(t.Context())
+	writeToken("expired")
+	untrustedErr := untrusted.Probe(t.Context())
 	expiredErr := remote.Probe(t.Context())
 	writeToken("renewed")
 	renewedErr := remote.Probe(t.Context())
-	results := map[string]error{"certificate": untrustedErr, "Access Denied": expiredErr, "<nil>": renewedErr}
+	results := map[string]error{"archive.toml": missingErr, "certificate": untrustedErr, "Access Denied": expiredErr, "<nil>": renewedErr}
 	for expected, err := range results {
 		if !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
