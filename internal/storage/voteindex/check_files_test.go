@@ -35,7 +35,8 @@ func TestOnlyAnInterruptedWriteIsNotReported(t *testing.T) {
 		}
 		test.transform(testnet.Must(fs.UnsafeGetFileDataBuffer(path)))
 		damage := CheckFiles(fs, "", nil)
-		if isReported := len(damage) == 1 && strings.Contains(damage[0].Error(), path); isReported != test.expectsError {
+		isReported := len(damage) == 1 && strings.Contains(damage[0].Error(), path)
+		if isReported != test.expectsError || (!test.expectsError && len(damage) > 0) {
 			t.Errorf("%s: the damage is %v, expected that of %s: %t", name, damage, path, test.expectsError)
 		}
 	}
@@ -51,6 +52,15 @@ func TestTruncationOfSyncedVotesIsReported(t *testing.T) {
 			t.Error("CheckFiles reports no damage, expected that of a synced record")
 		}
 	})
+}
+
+func TestIncompleteLastRecordIsNotReportedBeforeARestart(t *testing.T) {
+	f := newFixture(t, 3)
+	testnet.Must(f.votes.file.Append(bytes.Repeat([]byte{1}, 2000)))
+	f.rewriteFile(votesName, func(content []byte) []byte { return content[:len(content)-1] })
+	if damage := CheckFiles(f.memory, f.directory, nil); len(damage) > 0 {
+		t.Errorf("the damage is %v, expected none", damage)
+	}
 }
 
 func TestShortRecordLeavesNoRestOfATornOne(t *testing.T) {
