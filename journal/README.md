@@ -499,6 +499,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [After a power loss, `genesis export` refused a home that had lost no vote](torn-vote-log-counted-as-damage.md)
 - [Damage at the end of a log of votes let an offender keep its deposit](damaged-tail-of-a-vote-log.md)
 - [A successor from a backup lacked a settled transfer](export-accepted-a-backup.md)
+- [A successor from a backup's `data` lacked a settled transfer](export-accepted-the-data-of-a-backup.md)
 - [Restores in quick succession lose old blocks](restores-before-the-backfill.md)
 - [One start of commit 3c61a0d on a pruned home of protocol version 4 erased its ledger](rollback-erased-version-4-home.md)
 - [Nodes with different user IDs could not share an archive directory](shared-archive-directory.md)
@@ -702,12 +703,16 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 ### Operations and monitoring
 
 - [A full or read-only archive looked healthy, and a merge outwaited its repair](archive-probe-only-read.md)
+- [A read-only archive looked healthy after a restart](archive-probe-after-a-restart.md)
+- [A missing `archive.toml` kept a validator from starting](missing-archive-credentials-at-start.md)
 - [A gateway exited at its start if its token was away, or its nodes answered falsely](gateway-exited-at-its-start.md)
 - [One node that omitted events blocked an inbox](omitting-node-blocked-an-inbox.md)
 - [An outdated checkpoint and half a pair had no alert](protections-without-an-alert.md)
 - [The trusted checkpoint stayed outdated for an hour after its repair](checkpoint-retry-after-an-hour.md)
+- [A deleted `trust/` stayed missing without a warning](deleted-checkpoint-stayed-missing.md)
 - [A proxy's `{}` counted as another network](empty-status-named-a-network.md)
 - [A node never used a tmpfs that was unusable at its start](tmpfs-unusable-at-start.md)
+- [A restored validator ignored its halt if tmpfs had a wrong mode](halt-marker-on-an-unusable-tmpfs.md)
 - [`audit` passed a store that had lost its blocks](audit-of-a-truncated-store.md)
 - [Backup and restore did not follow a symlinked data directory](backup-of-a-symlinked-data-directory.md)
 - [The runbook's backup could fail its own check](backup-order.md)
