@@ -245,3 +245,4 @@ One 32-core machine has run 63 validators at 12,000 transfers/s, and 640 at 500/
 | Do 160 validators hold 100,000/s with the bound on lag? This row was written after the run. | As in the first row | As in the first row |
 | Does the run with 100 million accounts pass once a catch-up no longer cuts the budget? This is the question of two rows above, asked again. | The same | The same |
 | Once refused clients stay with their own nodes, are new payments among 640 normal from 10 s after a burst, also while a site is cut off? Do they then hold 25,000/s? | [A model at a tenth of the size](backlog-beyond-the-budget.md) passes, but its lag is forced. Real lag needs half a core for each of 640. | 40 machines with eight cores and 16 validators each, and 7 for the load, for three loads on one network |
+| Do those results hold after the changes to the windows, to the growth of blocks, to dials and to clients' checks of a claim? Does goodput stay up when a site fails in a burst, and 25,000/s when one fails? | As above. The slow growth showed only with three sites and one of them cut off. | The same machines, for the same three loads |
