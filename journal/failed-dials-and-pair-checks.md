@@ -34,14 +34,30 @@ The changes were timed together. An [earlier attempt](short-of-cpu-time.md#far-b
 
 ## Results
 
-640 validators on 32 idle EPYC cores, alternately, one run each. The second column lacks the last rule and the sixth, and had a standby's timeout of 0.625 s and twice the rate of retries.
+`scenarios/640/failover-pairs.toml` on 32 idle EPYC cores, in three alternating runs:
 
-| File | 8f24bc61 | With the fixes |
+| Figure | b1fb6329 | a3459e21 |
+| --- | --- | --- |
+| Passed | **0 of 3** | 3 of 3 |
+| Longest takeover, s (limit 10) | **15.1, 11.7, 13.2** | 9.1, 6.1, 7.0 |
+| Longest gap, slots (limit 4) | 2.31, 2.79, 2.53 | 2.77, 3.06, 2.89 |
+| Missed slots | 13, 10, 5 | 2, 1, 3 |
+| p99, s | 14.2, 10.6, 8.1 | 7.3, 7.2, 9.2 |
+| CPU time of the run, s | 4,580, 4,212, 4,171 | 3,969, 3,999, 3,995 |
+
+The longest gap is about 0.4 slots longer, which was not traced.
+
+An earlier draft ran once beside 8f24bc61. It lacked the sixth and the last rule, probed pairs also for a syncing instance, and had a standby's timeout of 0.625 s and twice the rate of retries.
+
+| File | 8f24bc61 | The draft |
 | --- | --- | --- |
 | `failover-pairs`: longest gap, slots (limit 4); takeover, s (limit 10) | **5.23**; 9.0 | 1.93; **11.1** |
 | Missed slots; p99, s | 13; 13.9 | 2; 9.9 |
 | `partitions` | **Saturated from 60 s on, and stopped after 290 s** | One gap of **5.55** slots, at the end of the split without a quorum. Every transfer has its receipt. |
 | `second-hosts` | **Saturated, and stopped after 290 s** | **The same** |
+
+At a3459e21, the scaled copies of `partitions` and `second-hosts` **still fail**, with gaps of 13.8 and 8.2 slots and transfers without a receipt. They are harsher than the originals: their partitions last 1.5 times as long,
+so more connections time out, and clients retry 1.5 times as often per slot. `640/power-cut.toml` has not run with the budget of retries.
 
 ## Costs
 
