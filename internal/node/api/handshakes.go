@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +27,13 @@ func (b *handshakeBudget) limitHandshakes(config *tls.Config) {
 		if b.queuedCount.Add(-1); err != nil {
 			return nil, err
 		}
-		hello.Conn.(recordReader).plaintext.endHandshakeLease.Store(new(startPointLease(b.workers.Release)))
+		// A client can time out in the queues. Answers to such clients would make the next ones time out too.
+		reader := hello.Conn.(recordReader)
+		if isClosedByPeer(reader.Conn) {
+			b.workers.Release()
+			return nil, io.ErrUnexpectedEOF
+		}
+		reader.plaintext.endHandshakeLease.Store(new(startPointLease(b.workers.Release)))
 		if selectConfig == nil {
 			return nil, nil //nolint:nilnil // This keeps config.
 		}

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"errors"
 	"net"
 	"syscall"
 
@@ -29,6 +30,20 @@ func setSocketOption(connection net.Conn, level, option, value int) {
 			_ = raw.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), level, option, value) })
 		}
 	}
+}
+
+// isClosedByPeer reports whether the next read of connection would find the end of its input. It does not block.
+func isClosedByPeer(connection net.Conn) (isClosed bool) {
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		if raw, err := socket.SyscallConn(); err == nil {
+			// It fails only for a socket that the node has closed.
+			_ = raw.Control(func(descriptor uintptr) {
+				count, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+				isClosed = (count == 0 && err == nil) || errors.Is(err, unix.ECONNRESET)
+			})
+		}
+	}
+	return isClosed
 }
 
 // getConnectionLimit gives clients half of the file descriptors, so they cannot stop the node from voting.
