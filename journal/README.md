@@ -529,6 +529,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [Streams of final outcomes stopped finality](final-outcome-streams-stopped-finality.md)
 - [Does a flood of single transfers delay other members?](flood-of-single-transfers.md)
 - [TLS handshakes had no budget](handshakes-had-no-budget.md)
+- [A crowd of TLS clients kept a node from accepting any](handshakes-for-clients-that-had-left.md)
 - [HEAD on a stream leaked its permit](head-request-on-a-stream.md)
 - [Connections without the token exhausted memory](http2-frame-buffers.md)
 - [A build with Go 1.27 dropped HTTP/2 requests](http2-hooks-in-go-1-27.md)
