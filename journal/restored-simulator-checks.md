@@ -8,7 +8,7 @@
 | `permanent_wait` | It fails unless no permit would be possible with every intact single host registered. It begins 2 slots after the last confirmation, and 8 after the faults. | Seed 303 had counted a wait as permanent at the instant in which a needed host started, and skipped all final checks. |
 | `TestRestartOfAll` | One core and three seeds, at 7 s. `TestRestartOfAllMeetsItsTarget` has the scenario's validators, load and 6 s. | Four seeds have 4.4 to 6.3 s, so the second test is an expected failure. Transfers that return after the restart miss the first block, and wait for the next slot's end. |
 | A reboot beside an unstated height | Also on tmpfs, with one confirmation inside the 4 slots | It passes. |
-| `waits.go` | A transfer without keepers keeps its deadline. At the end, every pool must have settled or refused all that it accepted, which covers expired and outdated transfers. | Seeds 1311 and 2115 failed a first version, and so did 279 with open payments: an archive node always had an attestation that waited for its interval. Such nodes are exempt in runs that prune. |
+| `waits.go` | A transfer without keepers keeps its deadline. At the end, if all members have keepers, the pool of each active host that is not Byzantine must be empty once, by the expiry of a new transaction plus the timeout of convergence. That finds a transaction that is never removed. It does not find one that waits for its expiry or is dropped without an outcome, so expired and outdated transfers still have no deadline. | Seeds 1311 and 2115 failed a first version, and so did 279 with open payments: an archive node always had an attestation that waited for its interval. The whole pool of such a node is exempt in runs that prune. |
 | `liveness.go` | The ticks of a required wait are subtracted from a deadline, and no longer restart it. | Seed 1213 was an older false alarm. A Byzantine host had ended the era in private, so the check looked up the leaders of its next four views in the wrong schedule. It now asks the correct hosts. |
 | The client that signs again | Only if keepers were lacking within 12 slots of the expiry | |
 | Optional view changes | At most 8 in a row, the former limit | It passes, with at most 7. |

@@ -101,8 +101,10 @@ func (c *Cluster) checkNormalService() {
 	}
 }
 
-// checkPoolsDrain covers the transfers that checkWaits drops, as expired or outdated. While all members
-// have keepers, each pool must settle or refuse all that it has accepted. An operation that the ledger refuses waits for its expiry.
+// checkPoolsDrain requires each pool to be empty once, within convergenceTimeout after the expiry of a transaction signed now.
+// It finds a transaction that is never removed, but not one that waits for its expiry or is dropped without an outcome.
+// It checks nothing while a member lacks keepers, and skips a host that is Byzantine, is once not active, or must keep
+// history in a run with SelectStorage.
 func (c *Cluster) checkPoolsDrain() {
 	for index := range c.MemberKeys {
 		if c.hasLostKeepers(testnet.FormatMemberName(index)) {
