@@ -10,6 +10,7 @@ Both hosts had waited, so each kept repeating the other.
 Only a host that can vote repeats its partner's report.
 
 **Limit.** A validator that reports being slow, and never approves, still holds its view for 6 slots if the permit needs it. No leader can tell that from a slow write.
+`TestViewWithoutTheApprovalOfTheSlowSignerEndsInTime` is its expected failure. A shorter limit would end the views whose approval is only slow.
 
 **Cost.** One pass over the connected pairs in each step of a leader.
 

@@ -10,6 +10,7 @@ import (
 	"marlowe.example/marrow/internal/cli/nodecmd"
 	"marlowe.example/marrow/internal/node/home"
 	"marlowe.example/marrow/internal/operator/rollback"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/internal/testing/testnet"
 	"marlowe.example/marrow/internal/testing/testnet/testchain"
 	"marlowe.example/marrow/verify"
@@ -51,4 +52,22 @@ func TestExportRefusesAHomeThatWasRolledBack(t *testing.T) {
 	if err := rollback.CheckBackup(&home.Home{Directory: "backup", Genesis: b.Genesis}, b.Scheme, 1); err != nil {
 		t.Errorf("the backup of a halted node gives the error %v, expected none", err)
 	}
+}
+
+// A backup of 6412435f has only its manifest as a marker, so its data equals that of a node that stopped at its height.
+func TestExportRefusesTheDataOfAnEarlierReleasesBackup(t *testing.T) {
+	const title = "`genesis export` accepts the `data` of an earlier release's backup."
+	knownissue.ExpectFailure(t, title, "the export of the copy succeeded", func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		b := newHomeBuilder(testchain.New(testnet.New(testnet.Config{UseRealBLS: true})))
+		b.StoreTransfer("kept")
+		b.writeHome("backup")
+		testnet.Must(0, os.WriteFile("backup/"+rollback.BackupManifestFile, nil, 0o600))
+		b.StoreTransfer("lost")
+		testnet.Must(0, os.CopyFS("copy/"+home.DataSubdirectory, os.DirFS("backup/"+home.DataSubdirectory)))
+		testnet.Must(0, os.Link("backup/"+home.GenesisFile, "copy/"+home.GenesisFile))
+		if err := runExport(t, "--height 1 --home copy"); err == nil {
+			t.Errorf("the export of the copy succeeded without block %d, expected a refusal", b.Tip.Header.Height)
+		}
+	})
 }

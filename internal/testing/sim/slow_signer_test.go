@@ -6,6 +6,7 @@ import (
 
 	"marlowe.example/marrow/internal/replica/peers"
 	"marlowe.example/marrow/internal/replica/wire"
+	"marlowe.example/marrow/internal/testing/knownissue"
 	"marlowe.example/marrow/types"
 )
 
@@ -47,6 +48,19 @@ func TestViewWithAnUnlistedCandidateDoesNotWaitForASlowSigner(t *testing.T) {
 // Only the leader can tell a lost proposal or a refusal from a slow approval.
 func TestViewWithoutANeededApprovalDoesNotWaitForASlowSigner(t *testing.T) {
 	failViewBesideSlowSigner(t, func(*Host) bool { return true }).requireFinalityWithin(finalityTarget)
+}
+
+// The approval of the slow validator is lost in one view, which its leader cannot tell from a slow write.
+func TestViewWithoutTheApprovalOfTheSlowSignerEndsInTime(t *testing.T) {
+	knownissue.ExpectFailure(t, "A slow validator that never approves prolongs a failed view.", "no finality within", func(t *testing.T) {
+		var view types.View
+		s := failViewBesideSlowSigner(t, func(recipient *Host) bool {
+			view = recipient.View()
+			return false
+		})
+		s.Drop(func(m *Message) bool { return m.Kind == wire.KindShares && m.From.Node == 0 && m.From.View() == view })
+		s.requireFinalityWithin(finalityTarget)
+	})
 }
 
 // Each host has waited for the other in a mass restart, and the store of one has been slow for a while.
