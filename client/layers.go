@@ -25,7 +25,6 @@ type nodePool struct {
 	failbackCheckedAt atomic.Pointer[time.Time]
 	outage            outageMonitor
 	overloadClaim     overloadClaim
-	falseAlarms       falseAlarms
 	// Reads succeed while submissions are refused, so they have their own throttle.
 	readThrottle    *throttle.Throttle
 	submitThrottles *lru.Cache[throttleKey, *throttle.Throttle]

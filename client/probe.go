@@ -106,13 +106,12 @@ func (p *probeCache) planStalledProbe(overdue, slot time.Duration) (comparedCoun
 
 // probeNode also returns the time until the node's next block is overdue.
 func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict error) {
-	timeout := c.falseAlarms.getProbeTimeout()
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	isNetworkStalled := false
 	defer func() { node.probe.isNetworkStalled.Store(isNetworkStalled) }()
 	startedAt := time.Now()
-	status, err := c.fetchProbedStatus(ctx, node, timeout)
+	status, err := c.fetchProbedStatus(ctx, node)
 	if err != nil {
 		if hasAnswered := GetCode(err) != "" || errors.Is(err, ErrInvalidResponse); hasAnswered {
 			return maxProbeInterval, nil
@@ -121,10 +120,9 @@ func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict er
 			return maxProbeInterval, replacement
 		}
 		// The probe can queue behind a burst's uploads. Abandoning those would repeat them all, and prolong the queue.
-		if hasHappenedWithin(&node.answeredAt, timeout/2) {
+		if hasHappenedWithin(&node.answeredAt, probeTimeout/2) {
 			return maxProbeInterval, nil
 		}
-		go c.verifySilence(node, timeout)
 		return maxProbeInterval, errNodeSilent
 	}
 	node.probe.recordLatency(time.Since(startedAt))
@@ -156,12 +154,12 @@ func (c *nodePool) probeNode(node *endpoint) (validity time.Duration, verdict er
 }
 
 // fetchProbedStatus returns a *behindError if node is isolated and another is ready. If another is
-// ready, it also waits for only half of timeout.
-func (c *nodePool) fetchProbedStatus(ctx context.Context, node *endpoint, timeout time.Duration) (*Status, error) {
+// ready, it also waits for only half of probeTimeout.
+func (c *nodePool) fetchProbedStatus(ctx context.Context, node *endpoint) (*Status, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(timeout/2, func() {
-		if !hasHappenedWithin(&node.answeredAt, timeout/2) && c.findNodeAhead(node, 0, maxComparedNodes) != nil {
+	defer time.AfterFunc(probeTimeout/2, func() {
+		if !hasHappenedWithin(&node.answeredAt, probeTimeout/2) && c.findNodeAhead(node, 0, maxComparedNodes) != nil {
 			cancel()
 		}
 	}).Stop()
