@@ -36,13 +36,17 @@ These machines differ from those of the earlier runs, so the gain in rate is not
 After the first burst, 3% of the validators were up to 16 s behind, and needed 45 s to catch up. Their stake was within the tolerated 32nd.
 
 In the burst of 40,000/s, its first block of 11.8 MB left validators behind, and the budget fell to the floor. It then grew by only 9/8, because the first rule for slack needed all answers half a slot before the seal,
-which three sites with one cut off cannot give. The rule now counts from the leader's own finality. That change did not run among 640.
+which three sites with one cut off cannot give. The rule now counts from the leader's own finality.
+
+A second cluster ran the same loads at f724fc00, with that rule, the pacing below and [smaller windows](outage-at-the-start-of-a-peak.md). Goodput then stayed above 25,000/s in all three bursts,
+and 97% of the validators within 3.3 s of the first. The steady 25,000/s had no refusal before the cut; the first cluster had 3.7 s and some refusals in its first 20 s.
+[One load machine](client-abandoned-its-backlog.md) missed the goal.
 
 ## Pacing
 
 `TestBacklogOfATenfoldBurstDelaysNoLaterTransfer` then failed by 0.08 s, and so did 5 of its first 12 seeds. The late payments had all been sent just after a block.
 Each node renewed its allowance then, and the waiting retries took all of it at once, which filled the links for a second.
-The allowance is now released over three quarters of the slot. 17 of 18 seeds pass, with 2.5 to 2.8 s; one has 5.7 s, from the burst's own backlog in a node's queue. The runs among 640 preceded this.
+The allowance is now released over three quarters of the slot. 17 of 18 seeds pass, with 2.5 to 2.8 s; one has 5.7 s, from the burst's own backlog in a node's queue. The first runs among 640 preceded this.
 
 ## Not built
 
