@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"marlowe.example/marrow/internal/testing/knownissue"
 )
 
 // queuedStatusTransport answers no status request, as if each waited behind uploads, and refuses all others.
@@ -84,4 +87,34 @@ func TestAttemptTimeoutGrowsOnlyWhileOtherAnswersAreLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// lateTransport delays each answer beyond probeTimeout, as the backlog of a client without spare CPU time does.
+type lateTransport struct{}
+
+func (lateTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	late := request.Clone(request.Context())
+	late.URL.RawQuery = (probeTimeout + time.Second).String()
+	return delayingTransport{}.RoundTrip(late)
+}
+
+func TestCallEndsWhileAllAnswersAreLate(t *testing.T) {
+	knownissue.ExpectFailure(t, "A client that lacks CPU time abandons working nodes.", errNodeSilent.Error(), func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{URLs: []string{"http://127.0.0.1:1", "http://127.0.0.1:2"}, Transport: lateTransport{}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err = c.retry(ctx, func(current *attempt) error {
+				_, err := c.fetchBytes(ctx, current, request{path: "/v1/members"})
+				return err
+			})
+			if err != nil {
+				t.Errorf("the call returned %v, expected nil", err)
+			}
+			time.Sleep(2 * probeTimeout)
+		})
+	})
 }

@@ -24,3 +24,7 @@ The commit "Try a longer timeout for probes after false alarms" doubles the time
 | With it | 34,000 to 60,000 | 23 to 28 |
 
 That is no gain, so it was removed. The validators were short of CPU time too, so these runs may not isolate the client. The next step is a run in which only the client lacks it.
+
+## Tests
+
+`TestCallEndsWhileAllAnswersAreLate` is the expected failure.
