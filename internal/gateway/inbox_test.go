@@ -96,13 +96,19 @@ func TestInboxLeavesANodeThatOmitsEvents(t *testing.T) {
 	})
 	for _, parameters := range []string{"", "&limit=2"} {
 		hub := n.startGateway(1, func(config *Config) { config.Client = n.newClient(omittingURL, n.Nodes[0].API) })
-		nodetest.WaitUntil(t, func(context.Context) error {
-			if response := hub.getPath("/v1/inbox?cursor=" + parameters); response.status != http.StatusOK {
-				return errors.New(response.body)
-			}
-			return nil
-		})
-		if events, _ := hub.readEvents("", parameters, eventCount); len(events) != eventCount {
+		// A first page can come from the honest node by a failover, so the omission can show on any later request.
+		var events []InboxEvent
+		for page := (InboxPage{HasMore: true}); page.HasMore || len(page.Events) > 0; events = append(events, page.Events...) {
+			nodetest.WaitUntil(t, func(context.Context) error {
+				response := hub.getPath("/v1/inbox?cursor=" + page.NextCursor + parameters)
+				if response.status != http.StatusOK {
+					return errors.New(response.body)
+				}
+				page = decodeResponse[InboxPage](response)
+				return nil
+			})
+		}
+		if len(events) != eventCount {
 			t.Errorf("the inbox has %d events, expected %d", len(events), eventCount)
 		}
 	}
