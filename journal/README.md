@@ -93,6 +93,7 @@ For an overview, read [Permits and recovery](permits-and-recovery.md), [Register
 - [An outage at the start of a peak stopped finality](outage-at-the-start-of-a-peak.md)
 - [A client that lacks CPU time abandons its backlog](client-abandoned-its-backlog.md)
 - [Runs of the long scenarios with version 6](runs-of-the-long-scenarios.md)
+- [An inbox returns to a node that omits events](inbox-returns-to-an-omitting-node.md)
 - [One node's claim of an overloaded network held its clients](false-claim-of-an-overloaded-network.md)
 - [A busy member's node filled its uplink](busy-member-fills-its-uplink.md)
 - [Retries delayed new payments after a burst](retries-after-a-burst.md)
